@@ -28,6 +28,9 @@ func (o *Outcome) createsOnly() bool {
 	return o.Write.Op == client.OpPut && o.Write.IfVersion == 0 && !o.Write.Overwrite
 }
 
+// overwrites reports whether the row replaces whatever is there because of a flag, and not as an item that says so.
+func (o *Outcome) overwrites() bool { return o.Write.Overwrite && o.Item == nil }
+
 // replacesSource reports whether the row's condition is the version that a scan printed it from.
 func (o *Outcome) replacesSource() bool { return o.Source != 0 && o.Write.IfVersion == o.Source }
 
@@ -49,7 +52,7 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	}
 	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
 	looked := pick(batch, func(row *Outcome) bool {
-		return row.pending() && (row.Source != 0 || !o.Replay && (o.DryRun || row.createsOnly()))
+		return row.pending() && (row.Source != 0 || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))
 	})
 	var deleted []*Outcome
 	for row := range withRecords(looked, func(rows []*Outcome) { look(ctx, c, rows) }) {
@@ -58,7 +61,7 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 		}
 		switch {
 		case !row.pending() || o.Replay:
-		case (row.createsOnly() || o.Recreate && row.replacesSource()) && row.foundDeleted():
+		case (row.createsOnly() || o.Recreate && row.replacesSource() || !o.Recreate && row.overwrites()) && row.foundDeleted():
 			deleted = append(deleted, row)
 		case row.replacesSource() && row.foundDeleted() && row.found.Version != row.Source:
 			row.failDeleted()

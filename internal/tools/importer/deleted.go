@@ -18,7 +18,7 @@ func (o Options) keepDeleted(ctx context.Context, c *client.Client, rows []*Outc
 	for _, row := range rows {
 		switch found := row.found; {
 		case o.Recreate || undone[found.Ref()]:
-			row.Write.IfVersion = found.Version
+			row.Write.IfVersion, row.Write.Overwrite = found.Version, false
 		case err != nil && client.CodeOf(err) != client.CodeForbidden: // only an auditor may ask
 			row.Err = err
 		default:

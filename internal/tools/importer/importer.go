@@ -32,7 +32,7 @@ type Options struct {
 	Replay bool
 	// DryRun checks the rows against their records, and writes nothing.
 	DryRun bool
-	// Recreate lets a row that only creates, or that a scan printed, bring back a record that was deleted.
+	// Recreate lets a row bring back a record that was deleted.
 	Recreate bool
 	// Checked, if set, is told how many rows have been checked, before any is written.
 	Checked func(rows int)

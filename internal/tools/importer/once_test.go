@@ -183,7 +183,7 @@ func TestARerunLeavesDeletedRecordsDeleted(t *testing.T) {
 	wantLoad(t, c, file, inRun(4), importer.Options{Recreate: true}, "written unchanged written")
 	undo(t, c, "load-4")
 	wantLoad(t, c, file, inRun(5), importer.Options{}, "deleted unchanged deleted")
-	wantLoad(t, c, rowA, overwriting, importer.Options{}, "written")
+	wantLoad(t, c, rowA, overwriting, importer.Options{Recreate: true}, "written")
 }
 
 func TestARecordDeletedDuringARerunStaysDeleted(t *testing.T) {

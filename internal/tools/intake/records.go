@@ -215,7 +215,7 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 	var record struct {
 		Key     string         `json:"key"`
 		Value   jsontext.Value `json:"value"`
-		Version *string        `json:"version"`
+		Version string         `json:"version"`
 		// A scan or a get prints these. The import makes a change of its own, so they are dropped.
 		Time          string   `json:"time"`
 		Actor         string   `json:"actor"`
@@ -223,6 +223,8 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		OpenConflicts []string `json:"open_conflicts"`
 		Partial       bool     `json:"partial"`
 	}
+	const absent = "\xff" // which no JSON text is. A null leaves the version empty, as for a row that was added
+	record.Version = absent
 	err := apijson.Decode(text, &record)
 	r.Write.Key = record.Key
 	if record.Partial && err == nil {
@@ -230,8 +232,8 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 	}
 	if err == nil {
 		r.Write.Value = record.Value
-		if record.Version != nil {
-			r.copiedFrom(*record.Version, o)
+		if record.Version != absent {
+			r.copiedFrom(record.Version, o)
 		}
 		return r.Err
 	}

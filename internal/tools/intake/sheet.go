@@ -33,8 +33,9 @@ type sheet struct {
 	// columns are those that make the value: an object, or with whole, the one cell itself.
 	columns []*column
 	whole   bool
-	// version is the place of a scan's column of that name, or -1. Beside columns that no scan prints, it is strayVersion.
-	version, strayVersion int
+	// version is the place of a scan's column of that name, or -1. Beside columns that no scan prints, it and its like are strayVersions.
+	version       int
+	strayVersions []int
 	// unread counts the rows whose cells could not be placed, and unreadAtEnd those of them that no sound row follows.
 	unread, unreadAtEnd int
 }
@@ -44,7 +45,7 @@ func (t text) survey(h header, key template, o Options) (*sheet, error) {
 	if !utf8.ValidString(strings.Join(h.names, ",")) {
 		return nil, atLine(h.line, t.badBytes)
 	}
-	s := &sheet{header: h, options: o, key: h.keyReader(key), version: -1, strayVersion: -1}
+	s := &sheet{header: h, options: o, key: h.keyReader(key), version: -1}
 	if err := s.chooseColumns(); err != nil {
 		return nil, err
 	}
@@ -105,7 +106,11 @@ func (s *sheet) chooseColumns() error {
 	case !slices.ContainsFunc(scanColumns, func(name string) bool { return name != "" && s.column(name) < 0 }):
 		return s.errWidenedExport()
 	default:
-		s.strayVersion = s.column("version")
+		for _, name := range versionNames {
+			if i := s.column(name); i >= 0 {
+				s.strayVersions = append(s.strayVersions, i)
+			}
+		}
 	}
 	byIndex, seen := map[int]*column{}, map[string]bool{}
 	for i, name := range s.names {
@@ -147,7 +152,7 @@ func (s *sheet) otherColumn() int {
 // isWidenedExport reports whether a scan printed a row that would be stored whole, and with no condition.
 // Other tables have columns called "version" and "value" too, so it goes by the version.
 func (s *sheet) isWidenedExport(row tableRow) bool {
-	return s.strayVersion >= 0 && printedVersion.MatchString(row.cells[s.strayVersion].text)
+	return slices.ContainsFunc(s.strayVersions, func(i int) bool { return printedVersion.MatchString(row.cells[i].text) })
 }
 
 func (s *sheet) errWidenedExport() error {

@@ -18,6 +18,9 @@ import (
 // Enabled is false in tests, so that a retry cannot hide a panic from them.
 var Enabled = !testing.Testing()
 
+// ErrPanic is the error of work that has panicked.
+var ErrPanic = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a node met a bug in Recant, and its log has the details")
+
 // fatal is a panic that must not be contained.
 type fatal struct{ cause any }
 
@@ -36,7 +39,7 @@ func Panic(err *error) {
 		panic(cause)
 	}
 	slog.Error("some work met a bug in Recant and failed; the node goes on", "panic", cause, "stack", string(debug.Stack()))
-	*err = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a node met a bug in Recant, and its log has the details")
+	*err = ErrPanic
 }
 
 // Never must be deferred, by work that may leave a group's state half changed. A panic there ends the node, whoever called it.

@@ -15,7 +15,7 @@ import (
 )
 
 func (g *group) Late(moment hlc.Timestamp) iter.Seq2[*change.Change, error] {
-	return g.changes(store.Range{After: moment, UpTo: moment + longestLag}, func(e *entry) bool { return e.Commit() <= moment })
+	return g.changes(store.Range{After: moment, UpTo: moment + longestLag + g.world.lag}, func(e *entry) bool { return e.Commit() <= moment })
 }
 
 // shownAt returns the version that a scan at a moment reads.

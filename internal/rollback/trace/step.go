@@ -112,7 +112,7 @@ func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse
 	}
 	resp, err := s.news(ctx, req)
 	if err == nil && req.GetJudge() {
-		resp.Verdicts, err = s.judgeScans(ctx)
+		resp.Verdicts, err = s.judgeScans(ctx, shareOf(req))
 	}
 	return resp, err
 }

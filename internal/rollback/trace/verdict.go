@@ -77,7 +77,7 @@ type judged struct {
 	scans []question
 	// shown has what Overhanging returned for each of their moments.
 	shown map[hlc.Timestamp]map[string]hlc.Timestamp
-	// first has the group's own verdicts. They are stale if there has been more taint since.
+	// first has the least verdict that the group has given or heard of. With stale, it may have a lesser one to give.
 	first []string
 	stale bool
 	// declarers has, for each scan, the group's events that declared it.
@@ -116,15 +116,15 @@ func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
 	return scans
 }
 
-// declaredScans returns the step's.
-func (s *step) declaredScans(ctx context.Context) ([]*recantpb.ScanRange, []*pb.Repair, error) {
+// declaredScans returns the step's. A search gives up if they pass the group's share of a message.
+func (s *step) declaredScans(ctx context.Context, share int) ([]*recantpb.ScanRange, []*pb.Repair, error) {
 	scans := s.scansUpTo(s.UpTo)
 	repairs, err := s.scanningRepairs(ctx)
 	count := len(scans)
 	for _, r := range repairs {
 		count += len(r.GetScans()) + r.SizeVT()/bytesPerScan
 	}
-	if _, searching := s.finder.(*search); searching && count > maxSearchedScans {
+	if _, searching := s.finder.(*search); searching && (count > maxSearchedScans || (&pb.StepResponse{Scans: scans, Repairs: repairs}).SizeVT() > share) {
 		return nil, nil, errTooDear
 	}
 	return scans, repairs, err
@@ -159,6 +159,7 @@ func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 		if int(v.GetScan()) >= len(j.scans) {
 			return errMalformed
 		}
+		j.first[v.GetScan()] = v.GetRead().GetKey()
 		if r := j.scans[v.GetScan()].repair; r != nil {
 			for _, number := range s.madeBy[nameOf(r)] {
 				s.taint(number)
@@ -174,8 +175,9 @@ func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 	return nil
 }
 
-// judgeScans returns the group's verdicts that have moved.
-func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) {
+// judgeScans returns the group's verdicts that have moved, up to its share of a message.
+// Each is below all that have been announced, so the driver moves some verdict, and comes back for the rest.
+func (s *step) judgeScans(ctx context.Context, share int) (moved []*pb.Verdict, err error) {
 	p, j, pace := s.part, &s.judged, s.part.pace(ctx)
 	if !j.stale {
 		return nil, nil
@@ -207,7 +209,7 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 		if !q.IsLookup() {
 			key = x.root.firstShown(q.Scan, j.shown[q.AsOf], func(key string) bool { return s.excuses(ctx, q, key) }, pace)
 		}
-		if key == j.first[i] {
+		if key == "" || j.first[i] != "" && key >= j.first[i] {
 			continue
 		}
 		version, err := s.versionScanned(q, key)
@@ -215,6 +217,10 @@ func (s *step) judgeScans(ctx context.Context) (moved []*pb.Verdict, err error) 
 			return nil, err
 		}
 		j.first[i], moved = key, append(moved, &pb.Verdict{Scan: uint32(i), Read: change.Ref{Key: key, Version: version}.Proto()})
+		if share -= (&pb.StepResponse{Verdicts: moved[len(moved)-1:]}).SizeVT(); share <= 0 {
+			j.stale = true
+			break
+		}
 	}
 	return moved, cmp.Or(j.failure, ctx.Err())
 }

@@ -52,6 +52,8 @@ type world struct {
 	cut                                   hlc.Timestamp
 	plan                                  *world
 	atRest                                bool
+	// lag is added to longestLag.
+	lag hlc.Timestamp
 
 	// Any call may fail once in failOneIn. Before any request, a group may get a new leader once in loseOneIn. Zero is never.
 	failOneIn, loseOneIn int

@@ -20,10 +20,10 @@ import (
 const (
 	maxBacklogBytes = 32 << 20
 	// packFrom leaves the steps of following as loose rows, which add nothing to the cost of a look-up.
-	packFrom = 1 << 12
-	// abandonAfter is how long a part works on a request that its driver has stopped asking about.
-	abandonAfter = 5 * time.Second
-	// unloadAfter is how long an idle part stays in memory, and unloadLightAfter a light one.
+	packFrom  = 1 << 12
+	lookEvery = 2500 * time.Millisecond
+	// A part that nobody asks about stops its work and leaves memory after unloadAfter, or if it is idle and light, after unloadLightAfter.
+	// A driver may take long to come back, as large requests go to a node's groups in turn. One that gives a step up says so.
 	unloadAfter, unloadLightAfter = 2 * time.Minute, 2 * longestRest
 )
 
@@ -145,7 +145,7 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 
 // watch stops a worker that nobody asks about, and in the end frees its memory.
 func (all *parts) watch(name string, w *worker) {
-	look := time.NewTicker(abandonAfter / 2)
+	look := time.NewTicker(lookEvery)
 	defer look.Stop()
 	for ended := false; !ended; {
 		select {
@@ -157,8 +157,6 @@ func (all *parts) watch(name string, w *worker) {
 		unasked := time.Since(w.askedAt)
 		if ended = ended || unasked > unloadAfter || unasked > unloadLightAfter && w.last.over() && w.part.Light(); ended {
 			delete(all.byRows, name)
-		}
-		if ended || unasked > abandonAfter {
 			w.last.cancel()
 		}
 		all.mu.Unlock()

@@ -108,7 +108,7 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	})
 	s.watchers = term.NewLocal(terms, func(lead *term.Term) *watcher { return &watcher{lead: lead, running: make(chan struct{}, 1)} })
 	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
-	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep).Shared(func(req *pb.StepRequest) bool { return len(req.GetTainted()) > 0 })
+	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep).Shared(func(*pb.StepRequest) bool { return true })
 	s.share = route.Register(rt, "rollback.share", route.Leader, s.handleShare)
 	s.watch = route.Register(rt, "rollback.watch", route.Leader, s.handleWatch).Divided()
 	s.check = route.Register(rt, "rollback.check", route.Leader, s.handleCheck)

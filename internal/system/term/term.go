@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -170,7 +171,8 @@ func (t *Term) replaceTask(key string, version hlc.Timestamp, now shape, task Ta
 	t.tasks[key] = running{version, now, stop, succeeded}
 	t.Go(func() {
 		defer stop()
-		done := t.runner.Persist(ctx, key, func() error {
+		done := t.runner.Persist(ctx, key, func() (err error) {
+			defer contain.Panic(&err)
 			value, err := t.Replica.Store().Value(version)
 			if err != nil {
 				return err

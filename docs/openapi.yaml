@@ -1453,6 +1453,7 @@ components:
         as_of: {$ref: "#/components/schemas/Version"}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        divided: {type: boolean, description: "The page ends within a transaction whose rows come to over 32 MiB, and the next page goes on with it."}
         gaps: {$ref: "#/components/schemas/Gaps"}
     KeyList:
       type: object

@@ -2303,6 +2303,16 @@ func (m *AuditResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.Divided {
+		i--
+		if m.Divided {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AheadRows != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadRows))
 		i--
@@ -9371,6 +9381,9 @@ func (m *AuditResponse) SizeVT() (n int) {
 	}
 	if m.AheadRows != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadRows))
+	}
+	if m.Divided {
+		n += 2
 	}
 	if len(m.Gaps) > 0 {
 		for _, e := range m.Gaps {
@@ -17586,6 +17599,26 @@ func (m *AuditResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Divided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Divided = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)

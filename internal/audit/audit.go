@@ -140,16 +140,16 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 		ctx = route.Patiently(ctx)
 	}
 	q.listing = budget.ListingOf(string(queryBytes), uint64(position.AsOf))
-	changes, more, err := q.confirmedPage(ctx, &position, ends)
+	p, err := q.confirmedPage(ctx, &position, ends)
 	if err != nil {
 		return nil, err
 	}
-	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: changes, Gaps: q.gapsUpTo(position.AsOf)}
-	if !more {
+	resp := &recantpb.AuditResponse{AsOf: uint64(position.AsOf), Changes: p.changes, Divided: p.divided, Gaps: q.gapsUpTo(position.AsOf)}
+	if !p.more {
 		return resp, nil
 	}
-	position = positionAfter(changes, position.AsOf)
-	ends, stride := ends.after(position.Version), len(changes)
+	position = p.end(position.AsOf)
+	ends, stride := ends.after(position.Version), len(p.changes)
 	exporting := req.Cursor != "" && q.size() == largePage && stride == int(req.Limit)
 	if stride < int(req.Limit) {
 		stride -= stride / 4 // the page was full of bytes, and the next rows may be larger
@@ -166,22 +166,23 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 	return resp, nil
 }
 
-// page returns the changes after a position and up to its cut, and whether more follow. If it is
+// page returns the changes after a position and up to its cut. If it is
 // known where the page ends, no group can find too many, so they send their rows at once.
-func (q inquiry) page(ctx context.Context, position cursor.Cursor, ends pageEnds) (changes []*recantpb.Change, more bool, err error) {
+func (q inquiry) page(ctx context.Context, position cursor.Cursor, ends pageEnds) (_ page, err error) {
 	var matches []match
-	limit := int(q.req.Limit)
-	if more = len(ends) > 0; more {
+	limit, more := int(q.req.Limit), len(ends) > 0
+	if more {
 		matches, _, err = q.search(ctx, position, search{upTo: ends[0], limit: limit, withRows: true})
 	}
 	if err == nil && len(matches) < limit {
 		matches, more, err = q.search(ctx, position, search{upTo: position.AsOf, limit: limit})
 	}
 	if err != nil {
-		return nil, false, err
+		return page{}, err
 	}
-	changes, err = q.fill(ctx, matches)
-	return changes, more || len(changes) < len(matches), err
+	p, err := q.fill(ctx, matches, position.Member != "")
+	p.more = more || len(p.changes) < len(matches)
+	return p, err
 }
 
 // start returns the cursor's position or, for a first page, fixes the cut.

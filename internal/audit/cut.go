@@ -6,7 +6,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/cursor"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // cutter is the router's Now, or an inquiry's tentativeNow.
@@ -24,14 +23,14 @@ func (q *inquiry) tentativeNow(ctx context.Context, groups []cluster.GroupID, af
 }
 
 // confirmedPage is page. If a tentative cut turns out too early, it moves the position's and reads again.
-func (q inquiry) confirmedPage(ctx context.Context, position *cursor.Cursor, ends pageEnds) ([]*recantpb.Change, bool, error) {
-	changes, more, err := q.page(ctx, *position, ends)
+func (q inquiry) confirmedPage(ctx context.Context, position *cursor.Cursor, ends pageEnds) (page, error) {
+	p, err := q.page(ctx, *position, ends)
 	if err != nil || q.cut == nil {
-		return changes, more, err
+		return p, err
 	}
 	cut, err := q.cut.Confirm(ctx)
 	if cut = min(cut, q.lastVersion()); err != nil || cut == position.AsOf {
-		return changes, more, err
+		return p, err
 	}
 	position.AsOf, q.cut = cut, nil
 	return q.page(ctx, *position, ends)

@@ -43,24 +43,26 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 	query.Limit, query.Before, query.Fields = req.Audit.Limit, req.Audit.Before, req.Audit.Fields
 	f := &feed{Audits: a, by: by, query: query, name: append(name, "feed"...), position: cursor.Cursor{Version: hlc.Timestamp(req.Audit.From)}}
 
+	var p page
 	layout, resp := a.router.Layout(), &recantpb.AuditResponse{}
 	if req.Audit.Cursor != "" {
-		resp.Changes, resp.Gaps, err = f.resume(ctx, req.Audit.Cursor, layout)
+		p, resp.Gaps, err = f.resume(ctx, req.Audit.Cursor, layout)
 	} else {
 		err = f.begin(ctx, req.FromNow, layout)
 	}
 	switch patience := time.Duration(req.WaitMs) * time.Millisecond; {
 	case err != nil || len(resp.Gaps) > 0:
 	case req.Audit.Cursor != "" || !req.FromNow:
-		resp.Changes, resp.Gaps, err = f.advance(ctx, patience, layout)
+		p, resp.Gaps, err = f.advance(ctx, patience, layout)
 	case patience > 0: // it must not fail now, as a repeat of the call would start later
 		ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
 		defer cancel()
-		resp.Changes, resp.Gaps, _ = f.advance(ctx, patience, layout)
+		p, resp.Gaps, _ = f.advance(ctx, patience, layout)
 	}
 	if err != nil {
 		return nil, err
 	}
+	resp.Changes, resp.Divided = p.changes, p.divided
 	resp.AsOf, resp.Cursor = uint64(f.position.AsOf), f.bearings.addTo(cursor.Encode(f.position, f.name))
 	return resp, nil
 }
@@ -76,61 +78,61 @@ func (f *feed) begin(ctx context.Context, fromNow bool, layout *cluster.Layout) 
 }
 
 // resume goes to a cursor, and returns what catchUp does.
-func (f *feed) resume(ctx context.Context, text string, layout *cluster.Layout) (_ []*recantpb.Change, _ []*recantpb.Gap, err error) {
+func (f *feed) resume(ctx context.Context, text string, layout *cluster.Layout) (_ page, _ []*recantpb.Gap, err error) {
 	if text, f.bearings, err = cutBearings(text, layout); err != nil {
-		return nil, nil, err
+		return page{}, nil, err
 	}
 	text, _, _ = strings.Cut(text, endsMark) // one from format 2 may have a tail, which only spared it older changes
 	if f.position, err = cursor.Decode(text, f.name); err != nil {
-		return nil, nil, err
+		return page{}, nil, err
 	}
 	if parted := f.bearings.cross(layout); f.position.AsOf > parted {
 		if f.position.AsOf = parted; lastPassed(f.position) > parted {
-			f.position.Version, f.position.Key = max(parted+1, f.bearings.start), ""
+			f.position = cursor.Cursor{AsOf: parted, Version: max(parted+1, f.bearings.start)}
 		}
 	}
 	if err := f.router.Clock().Admit(ctx, f.position.AsOf); err != nil {
-		return nil, nil, err
+		return page{}, nil, err
 	}
 	return f.catchUp(ctx, layout)
 }
 
 // advance is await, with the gaps that it passes. If a recovery or a gap comes meanwhile it stays where it was, as its bearings are from before.
-func (f *feed) advance(ctx context.Context, patience time.Duration, layout *cluster.Layout) ([]*recantpb.Change, []*recantpb.Gap, error) {
+func (f *feed) advance(ctx context.Context, patience time.Duration, layout *cluster.Layout) (page, []*recantpb.Gap, error) {
 	from := f.position
-	changes, err := f.await(ctx, patience)
+	p, err := f.await(ctx, patience)
 	if bearingsIn(f.router.Layout()) != bearingsIn(layout) {
 		f.position = from
-		return nil, nil, err
+		return page{}, nil, err
 	}
-	return changes, layout.GapsBetween(from.Version, lastPassed(f.position), f.query.Keys), err
+	return p, layout.GapsBetween(from.Version, lastPassed(f.position), f.query.Keys), err
 }
 
 // await looks until there is a match, or its patience is spent.
-func (f *feed) await(ctx context.Context, patience time.Duration) ([]*recantpb.Change, error) {
+func (f *feed) await(ctx context.Context, patience time.Duration) (page, error) {
 	giveUp := time.Now().Add(patience)
 	w := f.waiting.enter(f.by.Caller(), len(f.inquire(f.by, f.query).groups))
 	defer w.leave()
 	for pause := firstLook; ; pause = min(2*pause, slowestLook) {
 		if err := w.yield(ctx, f.budget); err != nil {
-			return nil, err
+			return page{}, err
 		}
-		changes, err := f.look(ctx, false)
+		p, err := f.look(ctx, false)
 		left, crowded := time.Until(giveUp), w.crowdedPause()
-		if err != nil || len(changes) > 0 || left <= 0 {
-			return changes, err
+		if err != nil || len(p.changes) > 0 || left <= 0 {
+			return p, err
 		}
 		if !wait.Sleep(ctx, min(max(pause, crowded), left)) {
-			return nil, ctx.Err()
+			return page{}, ctx.Err()
 		}
 		if crowded >= left { // the next call looks at once
-			return nil, nil
+			return page{}, nil
 		}
 	}
 }
 
 // look returns a page of the matches up to a new cut, or skips them all, and moves past them.
-func (f *feed) look(ctx context.Context, skip bool) (_ []*recantpb.Change, err error) {
+func (f *feed) look(ctx context.Context, skip bool) (_ page, err error) {
 	for {
 		q, position := f.inquire(f.by, f.query), f.position
 		q.listing = budget.ListingOf(string(f.name), 0) // its pages have a cut each, but are one listing
@@ -139,23 +141,23 @@ func (f *feed) look(ctx context.Context, skip bool) (_ []*recantpb.Change, err e
 			now = f.router.Now
 		}
 		if position.AsOf, err = now(ctx, q.groups, max(f.by.After, position.AsOf)); err != nil {
-			return nil, err
+			return page{}, err
 		}
 		if skip {
 			position.Version = position.AsOf + 1
 		}
-		changes, more, err := q.confirmedPage(ctx, &position, nil)
+		p, err := q.confirmedPage(ctx, &position, nil)
 		switch {
 		case errors.Is(err, route.ErrDivided):
 			continue
 		case err != nil:
-			return nil, err
-		case more:
-			position = positionAfter(changes, position.AsOf)
+			return page{}, err
+		case p.more:
+			position = p.end(position.AsOf)
 		case position.Version <= position.AsOf:
-			position.Version, position.Key = position.AsOf+1, "" // before every key
+			position = cursor.Cursor{AsOf: position.AsOf, Version: position.AsOf + 1} // before every key
 		}
 		f.position = position
-		return changes, nil
+		return p, nil
 	}
 }

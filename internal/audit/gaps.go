@@ -23,8 +23,9 @@ type bearings struct {
 	epoch uint64
 	// gaps counts those of the layout that it has dealt with.
 	gaps int
-	// start is a feed's first version, and again the one from which it reads the next gap again.
-	start, again hlc.Timestamp
+	// start is a feed's first version, and again the position from which it reads the next gap again.
+	start hlc.Timestamp
+	again cursor.Cursor
 }
 
 const (
@@ -40,7 +41,11 @@ func (b bearings) addTo(text string) string {
 	if b.epoch == 0 && b.gaps == 0 {
 		return text
 	}
-	return text + bearingsMark + fmt.Sprintf(bearingsForm, b.epoch, b.gaps, uint64(b.start), uint64(b.again))
+	text += bearingsMark + fmt.Sprintf(bearingsForm, b.epoch, b.gaps, uint64(b.start), uint64(b.again.Version))
+	if b.again.Key != "" {
+		text += bearingsMark + cursor.Encode(b.again, nil)
+	}
+	return text
 }
 
 func cutBearings(text string, layout *cluster.Layout) (rest string, b bearings, _ error) {
@@ -48,7 +53,12 @@ func cutBearings(text string, layout *cluster.Layout) (rest string, b bearings, 
 	if !found {
 		return rest, b, nil
 	}
-	if _, err := fmt.Sscanf(suffix, bearingsForm, &b.epoch, &b.gaps, &b.start, &b.again); err != nil {
+	suffix, again, exact := strings.Cut(suffix, bearingsMark)
+	_, err := fmt.Sscanf(suffix, bearingsForm, &b.epoch, &b.gaps, &b.start, &b.again.Version)
+	if exact && err == nil {
+		b.again, err = cursor.Decode(again, nil)
+	}
+	if err != nil {
 		return "", b, errDamagedCursor
 	}
 	if b.epoch > layout.LastRecovery().Epoch {
@@ -71,7 +81,7 @@ func (b *bearings) cross(layout *cluster.Layout) hlc.Timestamp {
 		shared++
 	}
 	if b.epoch = layout.LastRecovery().Epoch; shared <= b.gaps {
-		b.gaps, b.again = shared, 0
+		b.gaps, b.again = shared, cursor.Cursor{}
 	}
 	return layout.Recoveries[next].At
 }
@@ -86,21 +96,21 @@ func (q inquiry) gapsUpTo(cut hlc.Timestamp) []*recantpb.Gap {
 	return q.router.Layout().GapsBetween(hlc.Timestamp(q.req.From), cut, q.req.Keys)
 }
 
-// pageOfGap returns the matches that are left in a gap, from a version up to a position.
-func (q inquiry) pageOfGap(ctx context.Context, gap cluster.Gap, from hlc.Timestamp, passed cursor.Cursor) (changes []*recantpb.Change, more bool, err error) {
-	span := cursor.Cursor{Version: max(from, gap.After+1), AsOf: min(gap.UpTo, lastPassed(passed))}
-	if span.Version > span.AsOf || !q.layout.HasKeysIn(gap, q.req.Keys) {
-		return nil, false, nil
+// pageOfGap returns the matches that are left in a gap, between two positions.
+func (q inquiry) pageOfGap(ctx context.Context, gap cluster.Gap, from, passed cursor.Cursor) (page, error) {
+	if from.Version <= gap.After {
+		from = cursor.Cursor{Version: gap.After + 1}
+	}
+	if from.AsOf = min(gap.UpTo, lastPassed(passed)); from.Version > from.AsOf || !q.layout.HasKeysIn(gap, q.req.Keys) {
+		return page{}, nil
 	}
 	q.req = proto.CloneOf(q.req)
 	q.req.Keys = slices.DeleteFunc(q.req.Keys, func(key string) bool { return !q.layout.HasKeysIn(gap, []string{key}) })
-	changes, err = route.Replan(func() (changes []*recantpb.Change, err error) {
+	return route.Replan(func() (page, error) {
 		q.layout = q.router.Layout()
 		q.groups = slices.DeleteFunc(filterOf(q.req).Compile().Groups(q.layout), func(g cluster.GroupID) bool { return !gap.Meets(q.layout.ShardRange(g)) })
-		changes, more, err = q.page(ctx, span, nil)
-		return changes, err
+		return q.page(ctx, from, nil)
 	})
-	return changes, more, err
 }
 
 // lastPassed returns the last version of which a position has passed any change.
@@ -115,11 +125,11 @@ func lastPassed(position cursor.Cursor) hlc.Timestamp {
 func (q inquiry) checkNothingBehind(ctx context.Context, position cursor.Cursor, b bearings) error {
 	behind := lastPassed(position) > b.cross(q.layout)
 	for _, gap := range b.unknown(q.layout) {
-		left, _, err := q.pageOfGap(ctx, gap, 0, position)
+		left, err := q.pageOfGap(ctx, gap, cursor.Cursor{}, position)
 		if err != nil {
 			return err
 		}
-		behind = behind || len(left) > 0
+		behind = behind || len(left.changes) > 0
 	}
 	if behind {
 		return recantpb.Invalidf("the cursor is from before recovery %d, and has passed changes that may since have been lost or kept in a gap; start again without it", b.epoch)
@@ -128,7 +138,7 @@ func (q inquiry) checkNothingBehind(ctx context.Context, position cursor.Cursor,
 }
 
 // catchUp names the gaps that the feed has passed without knowing, and returns a page of what is left of them.
-func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (changes []*recantpb.Change, gaps []*recantpb.Gap, err error) {
+func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (p page, gaps []*recantpb.Gap, err error) {
 	unknown := f.bearings.unknown(layout)
 	for _, gap := range unknown {
 		if gap.Overlaps(f.bearings.start, lastPassed(f.position)) && layout.HasKeysIn(gap, f.query.Keys) {
@@ -136,16 +146,19 @@ func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (changes []*
 		}
 	}
 	for _, gap := range unknown {
-		var more bool
-		if changes, more, err = f.inquire(f.by, f.query).pageOfGap(ctx, gap, max(f.bearings.start, f.bearings.again), f.position); err != nil {
-			return nil, nil, err
-		} else if more {
-			f.bearings.again = positionAfter(changes, 0).Version + 1
+		from := f.bearings.again
+		if from.Version < f.bearings.start {
+			from = cursor.Cursor{Version: f.bearings.start}
+		}
+		if p, err = f.inquire(f.by, f.query).pageOfGap(ctx, gap, from, f.position); err != nil {
+			return page{}, nil, err
+		} else if p.more {
+			f.bearings.again = p.end(0)
 			break
 		}
-		if f.bearings.gaps, f.bearings.again = f.bearings.gaps+1, 0; len(changes) > 0 {
+		if f.bearings.gaps, f.bearings.again = f.bearings.gaps+1, (cursor.Cursor{}); len(p.changes) > 0 {
 			break
 		}
 	}
-	return changes, gaps, nil
+	return p, gaps, nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // place is where a change stands in history: by commit time, and then by name. A transaction's changes all
-// have one place, so no cut, bound or cursor falls among them.
+// have one place, so no cut or bound falls among them. Nor does a cursor, unless no page can hold them.
 type place struct {
 	at uint64
 	// name is the key, or else txnMark and the transaction's ID.
@@ -40,7 +40,22 @@ func (p place) cursor(asOf hlc.Timestamp) cursor.Cursor {
 	return cursor.Cursor{AsOf: asOf, Version: hlc.Timestamp(p.at), Key: p.name}
 }
 
-func positionAfter(changes []*recantpb.Change, asOf hlc.Timestamp) cursor.Cursor {
-	end := changes[len(changes)-1]
-	return placeOf(end.Version, end.Key, end.Txn).cursor(asOf)
+// memberName sorts as sortMembers does.
+func memberName(version uint64, key string) string { return hlc.Timestamp(version).String() + key }
+
+// page is some changes in history's order.
+type page struct {
+	changes []*recantpb.Change
+	// more says that other matches follow, and divided that some of those are of the last change's transaction.
+	more, divided bool
+}
+
+// end returns the position after a page that is not empty.
+func (p page) end(asOf hlc.Timestamp) cursor.Cursor {
+	last := p.changes[len(p.changes)-1]
+	position := placeOf(last.Version, last.Key, last.Txn).cursor(asOf)
+	if p.divided {
+		position.Member = memberName(last.Version, last.Key)
+	}
+	return position
 }

@@ -32,7 +32,12 @@ type draft struct {
 	sizes []int
 	// sized counts those rows, and sizedBytes adds them up.
 	sized, sizedBytes int
+	// divisible says that no page can hold the first transaction, and divided that some of its matches have been dropped.
+	divisible, divided bool
 }
+
+// mostWholeBytes is the room that it takes to find that a transaction fits no page.
+const mostWholeBytes = recantpb.MaxTransactionPageBytes + recantpb.MaxPageBytes
 
 func (d *draft) learn(at, size int) {
 	if d.sizes[at] == 0 {
@@ -44,12 +49,17 @@ func (d *draft) learn(at, size int) {
 func (d *draft) trim() (inHand int) {
 	bytes, whole, wholeInHand := 0, 0, 0
 	for at, size := range d.sizes[:len(d.matches)] {
-		if d.matches[at].place != d.matches[whole].place {
+		ofFirst := d.matches[at].place == d.matches[0].place
+		if ofFirst && !d.divisible && bytes+size > recantpb.MaxTransactionPageBytes {
+			d.divisible = true
+			return d.trim()
+		}
+		if d.matches[at].place != d.matches[whole].place || ofFirst && d.divisible {
 			whole, wholeInHand = at, inHand
 		}
 		if !recantpb.Fits(whole, bytes, size) {
 			clear(d.matches[whole:])
-			d.matches = d.matches[:whole]
+			d.matches, d.divided = d.matches[:whole], ofFirst
 			return wholeInHand
 		}
 		if bytes += size; d.matches[at].row != nil {
@@ -69,7 +79,7 @@ type gap struct {
 // that would overfill it. Only that row can show whether it does.
 func (d *draft) gaps(usual int) (gaps map[cluster.GroupID]gap, lacking int) {
 	gaps = map[cluster.GroupID]gap{}
-	for end, bytes := 0, 0; end < len(d.matches) && (bytes <= recantpb.MaxPageBytes || d.matches[end].place == d.matches[0].place); end++ {
+	for end, bytes := 0, 0; end < len(d.matches) && bytes <= d.limitAt(end); end++ {
 		size := cmp.Or(d.sizes[end], usual)
 		if bytes += size; d.matches[end].row == nil {
 			g := d.matches[end].group
@@ -79,14 +89,22 @@ func (d *draft) gaps(usual int) (gaps map[cluster.GroupID]gap, lacking int) {
 	return gaps, lacking
 }
 
+// limitAt returns the size that the page may have if it ends with a match.
+func (d *draft) limitAt(at int) int {
+	if d.matches[at].place == d.matches[0].place && !d.divisible {
+		return recantpb.MaxTransactionPageBytes
+	}
+	return recantpb.MaxPageBytes
+}
+
 // fill returns the rows of as many of the first matches as fit a page. A row's size is known only
 // once it has been read, so fill asks for as many as the sizes so far suggest, and again until there
-// is no gap. So it reads hardly any that it does not return.
-func (q inquiry) fill(ctx context.Context, matches []match) ([]*recantpb.Change, error) {
+// is no gap. So it reads hardly any that it does not return. begun says that an earlier page divided the first transaction.
+func (q inquiry) fill(ctx context.Context, matches []match, begun bool) (page, error) {
 	if len(matches) == 0 {
-		return nil, nil // and a feed that goes on waiting has taken no room
+		return page{}, nil // and a feed that goes on waiting has taken no room
 	}
-	d := &draft{matches: matches, sizes: make([]int, len(matches))}
+	d := &draft{matches: matches, sizes: make([]int, len(matches)), divisible: begun}
 	for at, m := range matches {
 		if m.row != nil {
 			d.learn(at, sizeOfRow(m.row))
@@ -103,16 +121,19 @@ func (q inquiry) fill(ctx context.Context, matches []match) ([]*recantpb.Change,
 			for at := range rows {
 				rows[at] = d.matches[at].row
 			}
-			return rows, nil
+			return page{changes: rows, divided: d.divided}, nil
 		}
-		if inHand+lacking > room {
-			if err := q.ticket.Reserve(ctx, inHand, route.MostPageBytes); err != nil {
-				return nil, err
+		if inHand+lacking > room && room < mostWholeBytes {
+			if room = route.MostPageBytes; inHand+lacking > room {
+				room = mostWholeBytes
+				q.ticket.EndRead() // only one who holds none may wait for more
 			}
-			room = route.MostPageBytes
+			if err := q.ticket.Reserve(ctx, inHand, room); err != nil {
+				return page{}, err
+			}
 		}
 		if err := q.fillGaps(ctx, d, gaps, max(room-inHand-lacking, 0)); err != nil {
-			return nil, err
+			return page{}, err
 		}
 	}
 }

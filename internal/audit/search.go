@@ -83,7 +83,7 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 			}
 			for _, source := range sources {
 				part := parts[source.Group]
-				source.Rows, covered[source.Group] = matchesAfter(last, source.Group, part), part.GetCovered()
+				source.Rows, covered[source.Group] = matchesAfter(last, position.Member, source.Group, part), part.GetCovered()
 				source.Reached, source.Done = &match{place: place{at: part.GetCovered() + 1}}, part.GetCovered() >= end
 			}
 			return err
@@ -122,7 +122,7 @@ func (q inquiry) methodFor(s search) *route.Method[*wire.AuditPart, *wire.AuditM
 	return q.find[q.size()]
 }
 
-func matchesAfter(last place, g cluster.GroupID, part *wire.AuditMatches) []match {
+func matchesAfter(last place, lastMember string, g cluster.GroupID, part *wire.AuditMatches) []match {
 	matches := make([]match, 0, len(part.GetVersions()))
 	for i, version := range part.GetVersions() {
 		m := match{place: place{version, part.Keys[i]}, version: version, key: part.Keys[i], group: g}
@@ -132,7 +132,7 @@ func matchesAfter(last place, g cluster.GroupID, part *wire.AuditMatches) []matc
 		if i < len(part.Rows) {
 			m.row = part.Rows[i]
 		}
-		if m.compare(last) > 0 {
+		if order := m.compare(last); order > 0 || order == 0 && lastMember != "" && memberName(m.version, m.key) > lastMember {
 			matches = append(matches, m)
 		}
 	}

@@ -162,6 +162,7 @@ func auditForm(r *recantpb.AuditResponse) any {
 		AsOf    version            `json:"as_of,omitzero"`
 		Changes []*recantpb.Change `json:"changes"`
 		Cursor  string             `json:"cursor,omitzero"`
+		Divided bool               `json:"divided,omitzero"`
 		Gaps    []*recantpb.Gap    `json:"gaps,omitempty"`
-	}{version(r.AsOf), r.Changes, r.Cursor, r.Gaps}
+	}{version(r.AsOf), r.Changes, r.Cursor, r.Divided, r.Gaps}
 }

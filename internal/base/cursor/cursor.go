@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -13,7 +14,9 @@ import (
 
 const (
 	formatVersion = 1
-	headerBytes   = 4 + 1 + 8 + 8 // checksum, format, AsOf, Version
+	// formatWithMember is refused by a node that would take the cursor to be past all its Key's rows.
+	formatWithMember = 2
+	headerBytes      = 4 + 1 + 8 + 8 // checksum, format, AsOf, Version
 )
 
 // Cursor is the cut of a list and the last row that it returned. It is not signed: a caller could
@@ -21,6 +24,8 @@ const (
 type Cursor struct {
 	AsOf, Version hlc.Timestamp
 	Key           string
+	// Member, unless it is empty, says how far the list has come among several rows that share Version and Key. Key then has no zero byte.
+	Member string
 }
 
 // Encode returns c as text that is safe in a URL.
@@ -28,7 +33,10 @@ func Encode(c Cursor, query []byte) string {
 	b := append(make([]byte, 4, headerBytes+len(c.Key)), formatVersion)
 	b = binary.BigEndian.AppendUint64(b, uint64(c.AsOf))
 	b = binary.BigEndian.AppendUint64(b, uint64(c.Version))
-	b = append(b, c.Key...)
+	if b = append(b, c.Key...); c.Member != "" {
+		b = append(append(b, 0), c.Member...)
+		b[4] = formatWithMember
+	}
 	binary.BigEndian.PutUint32(b, checksum(query, b[4:]))
 	return base64.RawURLEncoding.EncodeToString(b)
 }
@@ -36,14 +44,18 @@ func Encode(c Cursor, query []byte) string {
 // Decode reverses Encode.
 func Decode(text string, query []byte) (Cursor, error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(b) < headerBytes || b[4] != formatVersion || binary.BigEndian.Uint32(b) != checksum(query, b[4:]) {
+	if err != nil || len(b) < headerBytes || b[4] != formatVersion && b[4] != formatWithMember || binary.BigEndian.Uint32(b) != checksum(query, b[4:]) {
 		return Cursor{}, recantpb.Invalidf("the cursor is damaged or belongs to another query; send it back unchanged, with the same filters")
 	}
-	return Cursor{
+	c := Cursor{
 		AsOf:    hlc.Timestamp(binary.BigEndian.Uint64(b[5:])),
 		Version: hlc.Timestamp(binary.BigEndian.Uint64(b[13:])),
 		Key:     string(b[headerBytes:]),
-	}, nil
+	}
+	if b[4] == formatWithMember {
+		c.Key, c.Member, _ = strings.Cut(c.Key, "\x00")
+	}
+	return c, nil
 }
 
 func checksum(query, body []byte) uint32 {

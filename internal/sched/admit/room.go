@@ -90,7 +90,11 @@ func (t *Ticket) HoldReply(reply any) error {
 
 // EndRead gives back the room that was reserved. Call it before waiting for the client, who could
 // otherwise hold up other callers' reads. The reply goes on counting in its caller's share.
-func (t *Ticket) EndRead() { t.reserved.Release() }
+func (t *Ticket) EndRead() {
+	if t != nil {
+		t.reserved.Release()
+	}
+}
 
 // keepRows lowers what is held for rows to size bytes.
 func (t *Ticket) keepRows(size int64) {

@@ -53,25 +53,39 @@ func (c FieldChange) NameWithin(maxBytes int) (name string, whole bool) {
 
 // ParseName is the inverse of Name. Errors are a *recantpb.Error.
 func ParseName(name string) (path []string, _ error) {
-	if err := recantpb.CheckRequired("a field's name", name, recantpb.MaxFieldBytes); err != nil || name == WholeValue {
+	if err := eachPart(name, func(part string) { path = append(path, part) }); err != nil {
 		return nil, err
+	}
+	return path, nil
+}
+
+// eachPart is ParseName for one who keeps no list of the members.
+func eachPart(name string, take func(part string)) error {
+	if err := recantpb.CheckRequired("a field's name", name, recantpb.MaxFieldBytes); err != nil || name == WholeValue {
+		return err
 	}
 	for rest, more := name, true; more; {
 		part, after, ok := cutPart(rest)
 		if rest, more = strings.CutPrefix(after, "."); !ok || !more && after != "" {
-			return nil, recantpb.Invalidf(`%.100q is not a field's name; join members with dots, and write one that is empty, or holds a dot or a quote, as a JSON string`, name)
+			return recantpb.Invalidf(`%.100q is not a field's name; join members with dots, and write one that is empty, or holds a dot or a quote, as a JSON string`, name)
 		}
-		path = append(path, part)
+		take(part)
 	}
-	return path, nil
+	return nil
 }
 
 // cutPart takes one member's name from the front of a field's.
 func cutPart(name string) (part, rest string, ok bool) {
 	if strings.HasPrefix(name, `"`) {
-		decoder := jsontext.NewDecoder(strings.NewReader(name))
-		token, err := decoder.ReadToken()
-		return token.String(), name[decoder.InputOffset():], err == nil
+		end := 1
+		for ; end < len(name) && name[end] != '"'; end++ {
+			if name[end] == '\\' {
+				end++
+			}
+		}
+		end = min(end+1, len(name))
+		unquoted, err := jsontext.AppendUnquote(nil, name[:end])
+		return string(unquoted), name[end:], err == nil
 	}
 	end := strings.IndexAny(name, `."`)
 	if end < 0 {

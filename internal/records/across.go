@@ -28,23 +28,26 @@ func (s *Records) Transactions() *txn.Hub { return s.across.Hub }
 
 // transactAcross fills in the result of each transaction that is not nil.
 func (s *Records) transactAcross(ctx context.Context, by Author, bulk bool, requests []*recantpb.TransactRequest, results []*recantpb.WriteResult) {
-	var transactions []*txn.Transaction
-	var places []int
 	lane := budget.Lane{Caller: by.Caller()}
-	for i, req := range requests {
-		if req == nil {
-			continue
-		}
-		t, err := transactionOf(by, req, i)
-		if err != nil {
-			results[i] = &recantpb.WriteResult{Error: recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
-			continue
-		}
-		if transactions, places = append(transactions, t), append(places, i); len(req.Writes) > 0 {
+	for _, req := range requests {
+		if len(req.GetWrites()) > 0 {
 			lane.Caller = budget.CallerFor(by.Subject, req.Writes[0].Actor)
 		}
 	}
-	for n, made := range s.across.Commit(budget.InLane(ctx, lane), bulk, transactions) {
+	var places []int
+	transactions := func(yield func(*txn.Transaction) bool) {
+		for i, req := range requests {
+			if req == nil {
+				continue
+			}
+			if t, err := transactionOf(by, req, i); err != nil {
+				results[i] = &recantpb.WriteResult{Error: recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
+			} else if places = append(places, i); !yield(t) {
+				return
+			}
+		}
+	}
+	for n, made := range s.across.CommitEach(budget.InLane(ctx, lane), bulk, transactions) {
 		result, writes := &recantpb.WriteResult{Error: made.Err, Txn: made.ID.String()}, requests[places[n]].Writes
 		if results[places[n]] = result; made.ID.Commit != 0 {
 			versions, anchor := made.Versions[:len(writes)], anchorOf(writes)

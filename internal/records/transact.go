@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/delta"
@@ -84,9 +85,6 @@ func (t *weighed) note(key string, wanted uint64, head hlc.Timestamp, unfit *rec
 	}
 }
 
-// Each read, and each change, takes about so many bytes of a page beside its text.
-const readOverheadBytes, changeOverheadBytes = 16, 128
-
 // weighAll looks at each of a transaction's records, and changes nothing.
 func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 	all, size := &j.weighed, 0
@@ -95,9 +93,7 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 		m := &all.members[i]
 		err := j.writer.Look(write.Key, func(version hlc.Timestamp, value []byte) {
 			all.note(write.Key, write.IfVersion, version, j.weigh(write, store.Record{Version: version, Value: value}))
-			if m.head, size = version, size+len(value)+write.SizeVT()+len(j.subject)+changeOverheadBytes; write.Op == recantpb.Op_OP_PATCH {
-				size += len(value)
-			}
+			m.head, size = version, size+footprint.OfWrite(write, j.subject, len(value)).Rows()
 		})
 		if err != nil {
 			return nil, err
@@ -121,18 +117,6 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 	all.reads, all.bytes = change.SortRefs(change.AppendRefs(all.reads, t.Reads)), size
 	all.unfit = cmp.Or(all.unfit, checkSize(size, len(t.Writes), all.reads))
 	return all, nil
-}
-
-// checkSize adds the reads that each write declares to the size of the writes.
-func checkSize(size, writes int, reads []change.Ref) *recantpb.Error {
-	for _, read := range reads {
-		size += writes * (len(read.Key) + readOverheadBytes)
-	}
-	if size <= recantpb.MaxTransactionBytes {
-		return nil
-	}
-	return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the transaction comes to at least %d bytes, with its values before and after and the reads that each write declares, and the limit is %d",
-		size, recantpb.MaxTransactionBytes)
 }
 
 func judgeCheck(check *recantpb.Ref, head store.Record) (unfit *recantpb.Error) {

@@ -137,13 +137,10 @@ func (b *writeBatch) nextWrites(items []int) *wire.Writes {
 			req.OutcomeIds = append(req.OutcomeIds, requestID(by, writes[i], by.Places[i]))
 		}
 		req.Writes, req.RequestIds = append(req.Writes, writes[i]), append(req.RequestIds, requestID(by, writes[i], i))
-		size += len(writes[i].Value)
+		size += writes[i].SizeVT()
 		if b.transactions != nil {
 			t := b.transactions[i]
-			req.Transactions, parts = append(req.Transactions, t), parts+t.Items()
-			for _, write := range t.Writes {
-				size += len(write.Value)
-			}
+			req.Transactions, parts, size = append(req.Transactions, t), parts+t.Items(), size+t.SizeVT()
 		}
 	}
 	return req

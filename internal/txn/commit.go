@@ -2,6 +2,8 @@ package txn
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -28,18 +30,28 @@ func (c *Coordinator) LimitBulk(members int) {
 
 var (
 	errStopping   = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node is stopping")
+	errNotBegun   = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "not attempted, as the call ended before those ahead of it did")
 	errCallerLeft = recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the call ended before the transaction did; send it again with the same idempotency key")
 )
 
 // Commit applies each transaction whole or not at all. Those that write the same key go in order. A job's are bulk.
 func (c *Coordinator) Commit(ctx context.Context, bulk bool, transactions []*Transaction) []Result {
-	runs, lastAt := make([]*run, len(transactions)), map[string]*run{}
+	return c.CommitEach(ctx, bulk, slices.Values(transactions))
+}
+
+// CommitEach is Commit for transactions that are built as it comes to them. It waits while those that it has begun take MaxHeldBytes.
+func (c *Coordinator) CommitEach(ctx context.Context, bulk bool, transactions iter.Seq[*Transaction]) []Result {
+	var runs []*run
+	lastAt, room, admitted := map[string]*run{}, semaphore.NewWeighted(MaxHeldBytes), 0
 	wanted, cancel := context.WithCancel(c.ctx) // the caller's own context must not be used after the call
 	defer cancel()
 	var refused error
-	for i, admitted := 0, 0; i < len(runs); i++ {
-		r := c.newRun(transactions[i], bulk)
-		if runs[i] = r; bulk && admitted <= 0 && refused == nil {
+	for t := range transactions {
+		r, held := c.newRun(t, bulk), t.held()
+		if refused == nil && !room.TryAcquire(held) && room.Acquire(ctx, held) != nil {
+			refused = errNotBegun
+		}
+		if runs = append(runs, r); bulk && admitted <= 0 && refused == nil {
 			admitted, refused = maxCallMembers, c.host.Budget.Bulk(ctx, func() error { return nil })
 		}
 		if admitted -= len(r.Members); refused != nil {
@@ -53,7 +65,7 @@ func (c *Coordinator) Commit(ctx context.Context, bulk bool, transactions []*Tra
 			}
 			lastAt[key] = r
 		}
-		if !c.work.Go(func() { r.end(r.commitAfter(wanted, earlier)) }) {
+		if !c.work.Go(func() { defer room.Release(held); r.end(r.commitAfter(wanted, earlier)) }) {
 			r.end(failed(errStopping))
 		}
 	}
@@ -75,8 +87,9 @@ func (r *run) commitAfter(ctx context.Context, earlier []*run) Result {
 	return r.commit(ctx)
 }
 
+// end keeps only the result, as the call may last much longer.
 func (r *run) end(result Result) {
-	r.result = result
+	r.result, r.Transaction, r.anchor, r.written, r.versions = result, nil, nil, nil, nil
 	close(r.done)
 }
 

@@ -134,7 +134,7 @@ func (r *run) attempt(ctx context.Context, parts []part) (Result, error) {
 		return Result{}, err
 	}
 	if r.isBulk {
-		weight := int64(min(len(r.Members), r.bulkRoom))
+		weight := r.bulkWeight()
 		if err := r.bulk.Acquire(ctx, weight); err != nil {
 			return Result{}, err
 		}

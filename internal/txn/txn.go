@@ -42,6 +42,8 @@ type Transaction struct {
 	Reads []*recantpb.Ref
 	// After is at or above everything else that a write will declare.
 	After hlc.Timestamp
+	// Work is the bytes that its groups will read and write, if that is more than its members have.
+	Work int
 }
 
 // Result is what became of a transaction.

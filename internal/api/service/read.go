@@ -18,6 +18,7 @@ import (
 type Records interface {
 	// AdmitBatch refuses a job's batch that would wait too long.
 	AdmitBatch(ctx context.Context, lane budget.Lane, items int) error
+	MemoryFor(transactions []*recantpb.TransactRequest) int64
 	Get(ctx context.Context, req *recantpb.GetRequest) (*recantpb.GetResponse, error)
 	Write(ctx context.Context, by records.Author, writes []*recantpb.Write) []*recantpb.WriteResult
 	Transact(ctx context.Context, by records.Author, transactions []*recantpb.TransactRequest) []*recantpb.WriteResult

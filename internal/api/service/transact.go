@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -59,6 +60,9 @@ func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.Tran
 		for i := range refusals.refused {
 			all[i] = nil
 		}
+		if err := c.Ticket.HoldMore(s.deps.Records.MemoryFor(all)); err != nil {
+			return nil, err
+		}
 		s.examineTransactions(ctx, c, all, &refusals)
 		results := s.deps.Records.Transact(ctx, c.author(), all)
 		for i, failure := range refusals.refused {
@@ -78,11 +82,7 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 	if err := cmp.Or(s.checkFormat3("transactions"), checkCount("transactions", len(req.Transactions), recantpb.MaxBatchItems), checkBatch(writes)); err != nil {
 		return err
 	}
-	scans := 0
 	for _, t := range req.Transactions {
-		for _, w := range t.Writes {
-			scans += len(t.Scans) + len(t.ReadSets) + len(t.Writes)*(len(w.Scans)+len(w.ReadSets))
-		}
 		if len(t.ReadSets) > 0 {
 			writes = append(writes, &recantpb.Write{ReadSets: t.ReadSets})
 		}
@@ -90,16 +90,8 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 	if err := s.deps.Records.AdmitBatch(ctx, budget.Lane{Caller: c.claims.Subject}, req.Items()); err != nil {
 		return err
 	}
-	if scans > 0 && c.Ticket != nil {
-		if err := c.Ticket.Hold(int64(min(scans, len(writes)*recantpb.MaxReads)) * copiedScanBytes); err != nil {
-			return err
-		}
-	}
 	return c.reserveReadSets(writes)
 }
-
-// copiedScanBytes is what each write's copy of a transaction's scan takes.
-const copiedScanBytes = 128
 
 // prepareTransaction does to each write what prepare does, and gives it the transaction's run and reason. What one write
 // declares, all do: each gets all the scans, and t.Reads all the reads. It returns the newest version among those.
@@ -135,6 +127,9 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 		w.Reads, w.Scans = nil, shared.Scans
 	}
 	t.Reads, t.Scans, t.ReadSets, t.Run, t.Reason = shared.Reads, nil, nil, "", ""
+	if refusal := footprint.CheckRows(records.LeastSize(t, c.claims.Subject).Rows()); refusal != nil {
+		return 0, refusal
+	}
 	return records.NewestRead(&shared), nil
 }
 

@@ -40,6 +40,19 @@ func (t *Ticket) HoldCall(size int64, req any) error {
 	return t.HoldRows(GuessReply(req))
 }
 
+// HoldMore counts size bytes that are made from the request and last as long, or fails at once with the code "overloaded".
+func (t *Ticket) HoldMore(size int64) error {
+	if t == nil {
+		return nil
+	}
+	size = max(min(size, limits().shares.caller*3/4-t.requestBytes), 0) // or the largest requests could never be admitted
+	err := t.Hold(t.requestBytes + size + t.rowBytes)
+	if err == nil {
+		t.requestBytes += size
+	}
+	return err
+}
+
 // HoldRows counts size bytes of rows beside the request, or fails at once with the code "overloaded".
 func (t *Ticket) HoldRows(size int64) error {
 	if t == nil {

@@ -16,8 +16,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// roomy is a cluster whose files suit large records.
-func roomy(replicas, nodes, groups int) shape {
+// forLargeRecords is a cluster whose files suit large records.
+func forLargeRecords(replicas, nodes, groups int) shape {
 	s := withGroups(oneGroup(replicas), nodes, groups)
 	s.blockBytes, s.retainBytes, s.segmentBytes, s.logFileBytes, s.keptLogBytes = 0, 0, 0, 0, 0
 	return s
@@ -49,7 +49,7 @@ func transactionsOf(count int, nth func(i int) *recantpb.TransactRequest) *recan
 }
 
 // transactEach is a method, by way of a stream.
-func transactEach(c api, ctx context.Context, batch *recantpb.TransactBatch, _ ...grpc.CallOption) (*recantpb.WriteResponse, error) {
+var transactEach = func(c api, ctx context.Context, batch *recantpb.TransactBatch, _ ...grpc.CallOption) (*recantpb.WriteResponse, error) {
 	stream, err := c.Stream(ctx)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func memoryMiB() (live, total int) {
 }
 
 func TestATransactionWithTooManyScansIsRefusedBeforeItIsBuilt(t *testing.T) {
-	runScenario(t, roomy(1, 2, 2), func(s *scenario) {
+	runScenario(t, forLargeRecords(1, 2, 2), func(s *scenario) {
 		s.must(declare(s.machines[0], "near/"))
 		for _, prefix := range []string{"near/{1}/", "far/"} {
 			for _, via := range s.machines {
@@ -106,7 +106,7 @@ func TestWaitingTransactionsStayWithinTheirCallersShare(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, roomy(1, 2, 2), func(s *scenario) {
+			simulate(t, forLargeRecords(1, 2, 2), func(s *world) {
 				before, _ := memoryMiB()
 				s.isolate(s.machines[1])
 				var calls sync.WaitGroup

@@ -106,7 +106,7 @@ func (c *Control) finishDeclaration(ctx context.Context, r *replica.Replica, beg
 	return c.update(ctx, r, func(_ *store.Writer, l *cluster.Layout) (*cluster.Layout, error) {
 		return l.Amend(func(draft *cluster.Layout) error {
 			if draft.Declaring == begun.Declaring {
-				draft.Declaring, draft.Partitions = cluster.Declaration{}, agreed
+				draft.EndDeclaration(agreed, c.host.Clock.Now())
 			}
 			return nil
 		})

@@ -153,6 +153,9 @@ func (j *judge) weigh(write *recantpb.Write, head store.Record) *recantpb.Error 
 	if j.refusal != nil {
 		return j.refusal
 	}
+	if refusal := write.Finding.GetRefusal(); refusal != nil { // a failed condition would tell of a record that the caller may not write
+		return refusal
+	}
 	if write.IfChanged && isOrdinary(write) && j.leavesAsIs(write, head) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNCHANGED, "the record is already so, at version %s", head.Version)
 	}

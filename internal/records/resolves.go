@@ -28,9 +28,14 @@ func isOrdinary(write *recantpb.Write) bool {
 // needsRow reports whether a write's outcome depends on more than its record, so that history could not tell it.
 func needsRow(write *recantpb.Write) bool { return write.Resolves != "" }
 
+// lacksRole reports whether a finding has refused the caller's token. That is no outcome: a repeat with another is judged afresh.
+func lacksRole(refusal *recantpb.Error) bool {
+	return refusal.GetCode() == recantpb.Code_CODE_FORBIDDEN
+}
+
 func checkFinding(write *recantpb.Write, head hlc.Timestamp) *recantpb.Error {
-	if f := write.Finding; f.Refusal != nil || f.Head == uint64(head) {
-		return f.Refusal
+	if write.Finding.Head == uint64(head) {
+		return nil
 	}
 	moved := recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q changed during the call; read it again", write.Key)
 	moved.Version = uint64(head)

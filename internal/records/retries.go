@@ -121,7 +121,7 @@ func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *rec
 	}
 	version, rejection, err := j.decide(write, digest, unfit)
 	switch code := rejection.GetCode(); {
-	case err != nil:
+	case err != nil, !system && lacksRole(rejection):
 	// Each attempt at an operator's request builds its own value on whichever version it finds, so a lost race is no answer.
 	case system && (code == recantpb.Code_CODE_EXISTS || code == recantpb.Code_CODE_VERSION_MISMATCH):
 	case singleUse && code == recantpb.Code_CODE_VERSION_MISMATCH: // a record never returns to a version

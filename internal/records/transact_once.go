@@ -29,7 +29,11 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 	}
 	first, head := t.Writes[0], all.members[0].head
 	if !singleUse || !all.asExpected || slices.ContainsFunc(t.Writes, j.wasEverSuspended) {
-		switch earlier, err := j.earlierOutcome(leastKey, ids.outcome, digest.Body); {
+		earlier, err := j.outcomeAcross(t, leastKey, ids.outcome, digest.Body)
+		if earlier == nil && err == nil {
+			earlier, err = j.earlierOutcome(leastKey, ids.outcome, digest.Body)
+		}
+		switch {
 		case err != nil:
 			return 0, nil, err
 		case earlier != nil:
@@ -42,13 +46,28 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 	}
 	commit, rejection, err := j.decideAll(t, all, shard, digest)
 	switch {
-	case err != nil:
+	case err != nil, lacksRole(rejection):
 	case singleUse && all.outdated && rejection.GetCode() == recantpb.Code_CODE_VERSION_MISMATCH:
 	case singleUse && commit != 0 && (first.IfVersion != 0 || head == 0 && createsOnly(first)):
 	default:
 		err = j.outcomes.Add(leastKey, ids.outcome, Outcome{Version: commit, Refusal: rejection, Body: digest.Body})
 	}
 	return commit, rejection, err
+}
+
+// outcomeAcross is earlierOutcome for an attempt from before the keys were in one partition, where that has left another row.
+// It is kept with the anchor, and has no digest if the idempotency key is single-use.
+func (j *judge) outcomeAcross(t *recantpb.TransactRequest, leastKey string, request uint64, body uint32) (*Outcome, error) {
+	anchor := t.Writes[anchorOf(t.Writes)].Key
+	if body != 0 && recantpb.IsSingleUse(t.IdempotencyKey) {
+		if earlier, err := j.outcomes.Find(anchor, request); earlier == nil || earlier.Body == 0 {
+			return earlier, err
+		}
+	}
+	if anchor == leastKey {
+		return nil, nil
+	}
+	return j.earlierOutcome(anchor, request, body)
 }
 
 // earlierOutcome returns what an earlier attempt got, or a refusal if that was another transaction, or nil if there was none.

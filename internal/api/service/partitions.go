@@ -20,7 +20,7 @@ func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.
 			recantpb.CheckRequired("the prefix", req.Prefix, recantpb.MaxKeyBytes), c.checkReach(req.Prefix), checkReason(req.Reason),
 			require(!recantpb.IsSystemKey(req.Prefix), "the system's keys cannot be partitioned"),
 			require(!strings.Contains(req.Prefix, "}"), `the prefix must end before the braced part, as "policy/" does for "policy/{c42}/7"`),
-			s.checkFormat3("partitions"),
+			s.checkCanPartition(req.Prefix),
 		); err != nil {
 			return nil, err
 		}
@@ -34,6 +34,13 @@ func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.
 		all, err := s.deps.Membership.DeclarePartition(ctx, req.Prefix)
 		return &recantpb.PartitionList{Prefixes: c.partitionsInReach(all)}, err
 	})
+}
+
+// checkCanPartition requires that every node can have requests' outcomes follow their keys.
+func (s *Service) checkCanPartition(prefix string) error {
+	layout := s.deps.Router.Layout()
+	return require(layout.ActiveFormat() >= cluster.Format4 || layout.Partitions.Cover(prefix),
+		"new partitions need the upgrade to be finished; an operator does that with `recant cluster finalize`")
 }
 
 // ListPartitions returns the partitioned prefixes.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -105,6 +106,8 @@ type Changes struct {
 	BranchTerm   uint64               `json:"branch_term,omitempty"`
 	Partitions   recantpb.Partitions  `json:"partitions,omitempty"`
 	Declaring    Declaration          `json:"declaring,omitzero"`
+
+	PartitionedAt map[string]hlc.Timestamp `json:"partitioned_at,omitempty"`
 	// Ranges and Former are whole, and are left out unless a group has been split since From.
 	Ranges Ranges `json:"ranges,omitempty"`
 	Former Ranges `json:"former,omitempty"`
@@ -115,7 +118,7 @@ func (l *Layout) Since(version uint64) *Changes {
 	c := &Changes{
 		From: version, Version: l.Version, ReplaceAfter: l.ReplaceAfter, Archive: l.Archive, Format: l.Format, Moves: l.Moves,
 		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups, Configured: l.Configured,
-		Epoch: l.Epoch, Gaps: l.Gaps, Branches: l.Branches, BranchTerm: l.BranchTerm, Partitions: l.Partitions, Declaring: l.Declaring,
+		Epoch: l.Epoch, Gaps: l.Gaps, Branches: l.Branches, BranchTerm: l.BranchTerm, Partitions: l.Partitions, Declaring: l.Declaring, PartitionedAt: l.PartitionedAt,
 	}
 	if len(l.Former) > 0 && slices.ContainsFunc(l.Ranges, func(r Range) bool { return r.Epoch > version }) {
 		c.Ranges, c.Former = l.Ranges, l.Former
@@ -150,7 +153,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 	next.Version, next.ReplaceAfter, next.Format, next.Moves, next.Configured = c.Version, c.ReplaceAfter, c.Format, c.Moves, c.Configured
 	next.Archive, next.Planned, next.Dividing, next.LeastGroups = c.Archive, c.Planned, c.Dividing, c.LeastGroups
 	next.Gaps, next.Branches, next.BranchTerm = c.Gaps, c.Branches, c.BranchTerm
-	next.Partitions, next.Declaring = c.Partitions, c.Declaring
+	next.Partitions, next.Declaring, next.PartitionedAt = c.Partitions, c.Declaring, c.PartitionedAt
 	if len(c.Ranges) > 0 {
 		next.Ranges, next.Former = c.Ranges, c.Former
 	}

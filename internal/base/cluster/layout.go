@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -89,6 +90,8 @@ type Layout struct {
 	// Partitions, with Ranges, say which group holds a key. Declaring is set while the groups are agreeing on more.
 	Partitions recantpb.Partitions `json:"partitions,omitempty"`
 	Declaring  Declaration         `json:"declaring,omitzero"`
+	// PartitionedAt says when, for the prefixes that this cluster has partitioned since format 4. It is replaced and never changed.
+	PartitionedAt map[string]hlc.Timestamp `json:"partitioned_at,omitempty"`
 	// Planned has the heirs of the splits that are being prepared.
 	Planned Ranges `json:"planned,omitempty"`
 	// Former has the groups that splits have ended, and Dividing those of them that are kept until their heirs have started.
@@ -204,6 +207,16 @@ func (l *Layout) ShardOf(key string) uint32 { return l.Partitions.ShardOf(key, l
 // GroupOf returns the group that holds key.
 func (l *Layout) GroupOf(key string) GroupID {
 	return l.Ranges.Holding(l.ShardOf(key)).Group
+}
+
+// EndDeclaration gives a draft the partitions that the groups have agreed on.
+func (l *Layout) EndDeclaration(agreed recantpb.Partitions, now hlc.Timestamp) {
+	if prefix := l.Declaring.Prefix; slices.Contains(agreed, prefix) && l.ActiveFormat() >= Format4 {
+		dates := map[string]hlc.Timestamp{prefix: now}
+		maps.Copy(dates, l.PartitionedAt)
+		l.PartitionedAt = dates
+	}
+	l.Declaring, l.Partitions = Declaration{}, agreed
 }
 
 // PlaceOfRow returns the position of the range that takes a row about a key when a group is divided, or -1. A write

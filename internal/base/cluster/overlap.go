@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -58,7 +59,25 @@ func (l *Layout) GapsBetween(first, last hlc.Timestamp, keys []string) (gaps []*
 	return gaps
 }
 
-// HasKeysIn reports whether a gap's shards have one of some keys. No keys stand for all.
+// HasKeysIn reports whether a gap's shards have, or may have had, one of some keys. No keys stand for all.
 func (l *Layout) HasKeysIn(g Gap, keys []string) bool {
-	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return g.HasShard(l.ShardOf(key)) })
+	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return g.HasShard(l.ShardOf(key)) || l.MovedFrom(g, key, l.Partitions) != "" })
+}
+
+// MovedFrom returns the partition that may have taken a key out of a gap's shards since the gap began, or "". A prefix
+// that has lost all its records counts as never used, and can be partitioned.
+func (l *Layout) MovedFrom(g Gap, key string, partitions recantpb.Partitions) (by string) {
+	if partitions.Of(key) == "" || !g.HasShard(recantpb.ShardOf(key, l.Shards)) {
+		return ""
+	}
+	for _, prefix := range partitions {
+		if !strings.HasPrefix(key, prefix) {
+			continue
+		}
+		if at, known := l.PartitionedAt[prefix]; known && at <= g.After {
+			return ""
+		}
+		by = prefix
+	}
+	return by
 }

@@ -4,7 +4,8 @@
 //
 //  1. Claim: each group finds that it has never had a key under the prefix, and from then on holds back writes there. A read-only group declines.
 //  2. Settle: if all did, each lists the prefix in its own log. Otherwise each lets it go.
-//  3. The caller puts the result in the layout. Only then do writes go through.
+//  3. The outcomes of refused requests follow their keys.
+//  4. The caller puts the result in the layout. Only then do writes go through.
 //
 // A key never ceases to have existed, a claim lasts until it is settled, and a group that has declined keeps to that. So every run of
 // one declaration comes to the same result, and a new leader of the control group just runs it again.
@@ -12,9 +13,11 @@ package partition
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -26,14 +29,16 @@ import (
 // Groups calls every group.
 type Groups struct {
 	look, claim, settle *route.Method[*wire.PartitionStep, *wire.PartitionState]
+	outcomes            *records.Mover
 }
 
 // New registers the methods with a router.
 func New(rt *route.Router) *Groups {
 	return &Groups{
-		look:   register(rt, "partition.Look", look),
-		claim:  register(rt, "partition.Claim", claim),
-		settle: register(rt, "partition.Settle", settle),
+		look:     register(rt, "partition.Look", look),
+		claim:    register(rt, "partition.Claim", claim),
+		settle:   register(rt, "partition.Settle", settle),
+		outcomes: records.NewMover(rt),
 	}
 }
 
@@ -93,21 +98,23 @@ func (g *Groups) CheckEmpty(ctx context.Context, prefix string) error {
 	return err
 }
 
-// Agree takes the groups through a declaration, and returns the partitions that they all then have.
-func (g *Groups) Agree(ctx context.Context, d cluster.Declaration, known recantpb.Partitions) (recantpb.Partitions, error) {
+// Agree takes the groups through a declaration, and returns the partitions that they all then have. Those in the layout are open.
+func (g *Groups) Agree(ctx context.Context, d cluster.Declaration, open recantpb.Partitions) (recantpb.Partitions, error) {
 	states, err := g.claim.CallEvery(ctx, &wire.PartitionStep{At: uint64(d.At), Prefix: d.Prefix})
 	if err != nil {
 		return nil, err
 	}
-	claimedByAll := true
+	known, claimedByAll := open, true
 	for _, state := range states {
 		known, claimedByAll = known.With(state.Partitions...), claimedByAll && state.Claimed
 	}
 	if claimedByAll {
 		known = known.With(d.Prefix)
 	}
-	_, err = g.settle.CallEvery(ctx, &wire.PartitionStep{At: uint64(d.At), Partitions: known})
-	return known, err
+	if _, err := g.settle.CallEvery(ctx, &wire.PartitionStep{At: uint64(d.At), Partitions: known}); err != nil {
+		return nil, err
+	}
+	return known, g.outcomes.Move(ctx, slices.DeleteFunc(slices.Clone(known), open.Cover))
 }
 
 // Repair gives each group the partitions that the layout or any other has kept through a recovery. It

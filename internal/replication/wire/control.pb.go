@@ -882,6 +882,77 @@ func (x *PartitionStep) GetPartitions() []string {
 	return nil
 }
 
+// MovedOutcomes is a page of the outcomes of requests about keys that new partitions move. Since format 4.
+type MovedOutcomes struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The row at which the search goes on. In a reply, it is empty at the end.
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The rows' keys, and their values.
+	Rows          [][]byte `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Values        [][]byte `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedOutcomes) Reset() {
+	*x = MovedOutcomes{}
+	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedOutcomes) ProtoMessage() {}
+
+func (x *MovedOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedOutcomes.ProtoReflect.Descriptor instead.
+func (*MovedOutcomes) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MovedOutcomes) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *MovedOutcomes) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *MovedOutcomes) GetRows() [][]byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *MovedOutcomes) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // PartitionState is a group's answer.
 type PartitionState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -898,7 +969,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +981,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +994,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionState) GetPartitions() []string {
@@ -1024,7 +1095,12 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
-	"partitions\"y\n" +
+	"partitions\"k\n" +
+	"\rMovedOutcomes\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
+	"\x04rows\x18\x03 \x03(\fR\x04rows\x12\x16\n" +
+	"\x06values\x18\x04 \x03(\fR\x06values\"y\n" +
 	"\x0ePartitionState\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\tR\n" +
@@ -1047,7 +1123,7 @@ func file_internal_replication_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_control_proto_rawDescData
 }
 
-var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_replication_wire_control_proto_goTypes = []any{
 	(*LayoutVersion)(nil),  // 0: recant.wire.LayoutVersion
 	(*LayoutChanges)(nil),  // 1: recant.wire.LayoutChanges
@@ -1060,19 +1136,20 @@ var file_internal_replication_wire_control_proto_goTypes = []any{
 	(*Finalization)(nil),   // 8: recant.wire.Finalization
 	(*NodeState)(nil),      // 9: recant.wire.NodeState
 	(*PartitionStep)(nil),  // 10: recant.wire.PartitionStep
-	(*PartitionState)(nil), // 11: recant.wire.PartitionState
-	(*Membership)(nil),     // 12: recant.wire.Membership
-	(*recantpb.Error)(nil), // 13: recant.v1.Error
+	(*MovedOutcomes)(nil),  // 11: recant.wire.MovedOutcomes
+	(*PartitionState)(nil), // 12: recant.wire.PartitionState
+	(*Membership)(nil),     // 13: recant.wire.Membership
+	(*recantpb.Error)(nil), // 14: recant.v1.Error
 }
 var file_internal_replication_wire_control_proto_depIdxs = []int32{
 	5,  // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
 	3,  // 1: recant.wire.Pulse.disk:type_name -> recant.wire.Disk
 	4,  // 2: recant.wire.Disk.replicas:type_name -> recant.wire.ReplicaSize
-	12, // 3: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
+	13, // 3: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
 	9,  // 4: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
 	7,  // 5: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
 	8,  // 6: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
-	13, // 7: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
+	14, // 7: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
 	0,  // 8: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
 	1,  // 9: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
 	9,  // [9:10] is the sub-list for method output_type
@@ -1102,7 +1179,7 @@ func file_internal_replication_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_control_proto_rawDesc), len(file_internal_replication_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

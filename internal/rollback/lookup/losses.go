@@ -3,6 +3,8 @@ package lookup
 import (
 	"context"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -22,8 +24,18 @@ const maxKept = 1 << 17
 // Losses are the versions in some gaps, but for the few at the end of each surviving log.
 type Losses struct {
 	gaps   []cluster.Gap
-	shards uint32
+	layout *cluster.Layout
 	kept   map[change.Ref]bool
+	// unmoved has each move that Probe has ruled out, and missing each change.Ref that it has not found.
+	unmoved, missing sync.Map
+	// history is nil if every version that may be lost counts.
+	history *Lookup
+}
+
+// move is a partition that may have taken keys out of a gap.
+type move struct {
+	prefix string
+	gap    cluster.Gap
 }
 
 // PossibleLosses takes every version in a layout's gaps for lost. It returns nil if there is no gap.
@@ -31,12 +43,12 @@ func PossibleLosses(layout *cluster.Layout) *Losses {
 	if len(layout.Gaps) == 0 {
 		return nil
 	}
-	return &Losses{gaps: layout.Gaps, shards: layout.Shards}
+	return &Losses{gaps: layout.Gaps, layout: layout}
 }
 
 // LossesIn asks the groups what they have kept of some gaps. That never changes.
 func (s *Lookup) LossesIn(ctx context.Context, gaps []*recantpb.Gap) (*Losses, error) {
-	l := &Losses{shards: s.rt.Layout().Shards, kept: map[change.Ref]bool{}}
+	l := &Losses{history: s, layout: s.rt.Layout(), kept: map[change.Ref]bool{}}
 	for _, gap := range gaps {
 		replies, err := route.Replan(func() (map[cluster.GroupID]*pb.Refs, error) {
 			return s.between.CallAll(ctx, fanout.ToEach(s.rt.Layout().GroupsIn(cluster.GapOf(gap)), &pb.Range{After: gap.After, UpTo: gap.UpTo}))
@@ -75,12 +87,60 @@ func (s *Lookup) handleBetween(ctx context.Context, r *replica.Replica, req *pb.
 	return found, nil
 }
 
+func has(set *sync.Map, key any) bool {
+	_, found := set.Load(key)
+	return found
+}
+
+// moveOf returns nothing, unless a key is outside a gap's shards now and may have been in them.
+func (l *Losses) moveOf(gap cluster.Gap, key string, partitions recantpb.Partitions) move {
+	m := move{l.layout.MovedFrom(gap, key, partitions), gap}
+	if m.prefix == "" || has(&l.unmoved, m) || gap.HasShard(partitions.ShardOf(key, l.layout.Shards)) {
+		return move{}
+	}
+	return m
+}
+
+// probePatience bounds a question that no caller's context ends. The trace asks again after a failure.
+const probePatience = 30 * time.Second
+
+// Probe makes ReadBy exact for those of a change's reads whose keys may have been partitioned since a gap. It asks whether they exist.
+// One that does shows that its partition is older than the recovery, which spares the questions about all the others.
+func (l *Losses) Probe(c *change.Change, partitions recantpb.Partitions) error {
+	if l.history == nil || len(partitions) == 0 {
+		return nil
+	}
+	for _, read := range c.Reads {
+		for _, gap := range l.gaps {
+			if !gap.Spans(read.Version) || has(&l.missing, read) {
+				continue
+			}
+			m := l.moveOf(gap, read.Key, partitions)
+			if m.prefix == "" {
+				continue
+			}
+			read.Key = strings.Clone(read.Key)
+			ctx, cancel := context.WithTimeout(context.Background(), probePatience)
+			missing, err := route.Replan(func() ([]change.Ref, error) { return l.history.MissingOf(ctx, []change.Ref{read}) })
+			if cancel(); err != nil {
+				return err
+			}
+			if len(missing) > 0 {
+				l.missing.Store(read, true)
+			} else {
+				l.unmoved.Store(m, true)
+			}
+		}
+	}
+	return nil
+}
+
 // ReadBy returns the first lost version that c declared, or else the prefix and the moment of its first scan in a gap, or else nothing.
 // The partitions are those of c's group.
 func (l *Losses) ReadBy(c *change.Change, partitions recantpb.Partitions) change.Ref {
 	for _, read := range c.Reads {
 		for _, gap := range l.gaps {
-			if gap.Spans(read.Version) && gap.HasShard(partitions.ShardOf(read.Key, l.shards)) && !l.kept[read] {
+			if gap.Spans(read.Version) && (gap.HasShard(partitions.ShardOf(read.Key, l.layout.Shards)) || l.moveOf(gap, read.Key, partitions).prefix != "") && !l.kept[read] {
 				return read
 			}
 		}

@@ -14,7 +14,7 @@ func TestAGapIsTracedToItsEndHoweverMuchOfItSurvives(t *testing.T) {
 	for i := range uint64(maxKept) {
 		full.Refs = append(full.Refs, &recantpb.Ref{Key: "kept", Version: i + 1})
 	}
-	losses := &Losses{shards: 1, kept: map[change.Ref]bool{}}
+	losses := &Losses{layout: &cluster.Layout{Shards: 1}, kept: map[change.Ref]bool{}}
 	losses.add(cluster.Gap{UpTo: 2 * maxKept}, map[cluster.GroupID]*pb.Refs{0: full})
 	for read, lost := range map[change.Ref]bool{
 		{Key: "lost", Version: 1}:              true,

@@ -2,10 +2,13 @@ package tracer
 
 import (
 	"context"
+	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
+	"github.com/harbor-mutual/recant/internal/store"
 )
 
 // learnLosses must succeed before the source's first LostRead.
@@ -14,6 +17,31 @@ func (s *source) learnLosses(ctx context.Context, history *lookup.Lookup) (err e
 		s.losses, err = history.LossesIn(ctx, gaps)
 	}
 	return err
+}
+
+func (s *source) Skim(r store.Range) iter.Seq2[*change.Change, error] {
+	return s.probing(s.Group.Skim(r))
+}
+
+func (s *source) Late(upTo hlc.Timestamp) iter.Seq2[*change.Change, error] {
+	return s.probing(s.Group.Late(upTo))
+}
+
+// probing learns what LostRead needs to know of each change.
+func (s *source) probing(changes iter.Seq2[*change.Change, error]) iter.Seq2[*change.Change, error] {
+	if s.losses == nil {
+		return changes
+	}
+	return func(yield func(*change.Change, error) bool) {
+		for c, err := range changes {
+			if err == nil {
+				err = s.losses.Probe(c, s.Partitions())
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
 }
 
 // LostRead implements trace.Source. For no pass it only notes that there may be one, as such a window serves all rollbacks.

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -23,6 +24,8 @@ var (
 		"key", "value", "kind", "state", "because", "before", "before_version", "bad", "bad_version", "current", "merged", "no_merge",
 		"time", "actor", "read_set", "open_conflicts",
 	}
+	// itemNames are what only an item of a batch can say.
+	itemNames = []string{"patch", "overwrite", "unconditional", "if_changed", "reads", "scans", "read_sets", "run", "resolves", "idempotency_key"}
 
 	errConflictColumns = recantpb.Invalidf(`a table needs the columns "key" and "value", and exactly one of %q`, versionNames)
 	// A script that copies "merged" leaves null where there is none.
@@ -103,14 +106,39 @@ func (s *sheet) chooseConflictColumns() error {
 
 func (s *sheet) conflictRecord(r Row, row tableRow) Row {
 	r.Write.Key = row.key
-	if i := s.column("action"); i >= 0 && row.cells[i].text != "" && row.cells[i].text != "set" {
-		r.Err = errOnlySet
-	} else if text := strings.TrimSpace(row.cells[s.columns[0].index].text); text != "" {
+	if r.Err = s.checkOnlySets(row); r.Err != nil {
+		return r
+	}
+	r.Write.Reason = cmp.Or(s.textUnder("reason", row), r.Write.Reason)
+	if text := strings.TrimSpace(row.cells[s.columns[0].index].text); text != "" {
 		if r.Write.Value, r.Err = s.conflictValue(text, row); r.Err == nil {
 			r.Err = r.replaces(row.cells[s.version].text)
 		}
 	}
 	return r
+}
+
+func (s *sheet) textUnder(name string, row tableRow) string {
+	if i := s.column(name); i >= 0 {
+		return strings.TrimSpace(row.cells[i].text)
+	}
+	return ""
+}
+
+// checkOnlySets refuses a row that asks for more than a value, as that is no note.
+func (s *sheet) checkOnlySets(row tableRow) error {
+	if cmp.Or(s.textUnder("action", row), "set") != "set" {
+		return errOnlySet
+	}
+	if op := cmp.Or(s.textUnder("op", row), "put"); op != "put" {
+		return recantpb.Invalidf("a table can only put whole values; give a row with the op %.40q in JSON Lines", op)
+	}
+	for _, name := range itemNames {
+		if s.textUnder(name, row) != "" {
+			return recantpb.Invalidf(`a table cannot give %q; rename that column if it is a note, or give the row in JSON Lines, with an "op"`, name)
+		}
+	}
+	return nil
 }
 
 func (s *sheet) conflictValue(text string, row tableRow) ([]byte, error) {

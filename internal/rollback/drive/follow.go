@@ -17,9 +17,10 @@ const (
 	// followRest times a step's length is how long a rollback then rests.
 	followRest = 3
 	// A rollback with largeDamage keys costs about as much to follow as the node's shared reading. Those, and
-	// the ones whose damage is not yet known, wait until no rollback has been deciding here for quietFor.
-	largeDamage = 100_000
-	quietFor    = 2 * time.Second
+	// the ones whose damage is not yet known, wait until no rollback has been deciding here for quietFor, or for longestYield in all.
+	largeDamage  = 100_000
+	quietFor     = 2 * time.Second
+	longestYield = 8 * time.Second
 	// A catching up that takes over longestTurn joins a queue of its own, so that it holds back no short ones.
 	longestTurn = 5 * time.Second
 	longAtOnce  = 2
@@ -52,6 +53,7 @@ func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record
 	}
 	f := t.Follow(ended)
 	defer f.Stop()
+	var yielded time.Duration
 	// A cancelled rollback's trace may not have begun, or have been saved. Nor has one whose rules an upgrade has changed.
 	for rest, saved := time.Duration(0), rec.State == record.Complete && t.Progress().Through >= rec.Cut; wait.Sleep(ctx, rest); {
 		upTo, shared := ended, false
@@ -62,15 +64,15 @@ func (s *driver) follow(ctx context.Context, lead *term.Term, rec *record.Record
 		}
 		seen := t.Progress()
 		switch {
-		case s.decider.IdleFor() < quietFor && (seen.Through < rec.Cut || seen.Targets+seen.Derived >= largeDamage):
-			rest = quietFor
+		case yielded < longestYield && s.decider.IdleFor() < quietFor && (seen.Through < rec.Cut || seen.Targets+seen.Derived >= largeDamage):
+			rest, yielded = quietFor, yielded+quietFor
 			continue
 		case shared:
 			rest, err = followTo(ctx, t, upTo)
 		default:
 			rest, err = s.catchUp(ctx, t, upTo)
 		}
-		if saved = true; err != nil {
+		if saved, yielded = true, 0; err != nil {
 			return err
 		}
 	}

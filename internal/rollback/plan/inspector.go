@@ -330,6 +330,9 @@ func (in inspector) eachUndone(visit func(*change.Change)) error {
 		return in.eachRevertedKey(func(key string, decided hlc.Timestamp) error { return in.visitOverturned(key, decided, visit) })
 	}
 	first := hlc.Max
+	if links := in.req.GetTargets().GetLinks(); links != nil { // a listed change's siblings may be older
+		first = hlc.Timestamp(links.GetFirst())
+	}
 	for _, ref := range in.req.GetTargets().GetSelect().GetChanges() {
 		first = min(first, hlc.Timestamp(ref.GetVersion()))
 	}

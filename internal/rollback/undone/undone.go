@@ -88,7 +88,7 @@ func handleUndoers(ctx context.Context, r *replica.Replica, req *pb.Undoers) (*p
 	return resp, nil
 }
 
-// keysPatience bounds the wait for what only lowers a count, since a status must not need every shard or the archive.
+// keysPatience bounds the wait for what only corrects a count, since a status must not need every shard or the archive.
 const keysPatience = 5 * time.Second
 
 var errUnchecked = errors.New("cannot tell which keys were put back")
@@ -96,14 +96,13 @@ var errUnchecked = errors.New("cannot tell which keys were put back")
 // By counts, by later rollback, the reverts of this one that it has undone, less those that have come back
 // because that rollback was undone in its turn. If it cannot tell which have, it counts them all as names.Unchecked.
 func (s *Registry) By(ctx context.Context, id string) (counts names.Counts, err error) {
-	w := &walk{s, memo[*record.Record]{}, memo[[]undoer]{}, memo[uint64]{}, memo[map[string]bool]{}}
+	w := &walk{s, time.Now().Add(keysPatience), memo[*record.Record]{}, memo[[]undoer]{}, memo[uint64]{}, memo[map[string]bool]{}}
 	undoers, err := w.undoersOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(keysPatience)
 	for _, u := range undoers {
-		switch n, err := w.count(ctx, u, deadline); {
+		switch n, err := w.count(ctx, u); {
 		case errors.Is(err, errUnchecked):
 			counts.Add(names.Unchecked, u.undid)
 		case err != nil:
@@ -126,6 +125,7 @@ type undoer struct {
 // walk is one call of By. Many paths may lead to one later rollback, so it remembers what it has found, by ID.
 type walk struct {
 	*Registry
+	deadline  time.Time // for reading keys
 	records   memo[*record.Record]
 	later     memo[[]undoer]
 	lostCount memo[uint64]
@@ -169,6 +169,8 @@ func (w *walk) loadUndoers(ctx context.Context, id string) (undoers []undoer, er
 				return nil, err
 			}
 			u.undid, u.reverted = sum.Reverted, sum.Reverted
+		} else if len(rec.Selector.GetChanges()) > 0 && rec.Units != nil && u.undid < u.reverted {
+			u.undid = w.recount(ctx, u)
 		}
 		if u.undid > 0 {
 			undoers = append(undoers, u)
@@ -177,9 +179,17 @@ func (w *walk) loadUndoers(ctx context.Context, id string) (undoers []undoer, er
 	return undoers, nil
 }
 
+// recount is for a record in which release 0.3.0 may have left out the older siblings of its listed changes.
+func (w *walk) recount(ctx context.Context, u undoer) uint64 {
+	brief, cancel := context.WithDeadline(ctx, w.deadline)
+	defer cancel()
+	keys, _ := w.planner.UndoneKeys(brief, u.Record, u.earlier) // those found before a failure are undone all the same
+	return max(u.undid, uint64(len(keys)))
+}
+
 // count returns len(keys(u)), and reads the keys only where the counts leave that open.
-func (w *walk) count(ctx context.Context, u undoer, deadline time.Time) (uint64, error) {
-	lost, err := w.lostCount.get(u.ID, func() (uint64, error) { return w.countLost(ctx, u.ID, deadline) })
+func (w *walk) count(ctx context.Context, u undoer) (uint64, error) {
+	lost, err := w.lostCount.get(u.ID, func() (uint64, error) { return w.countLost(ctx, u.ID) })
 	if err != nil {
 		return 0, err
 	}
@@ -187,7 +197,7 @@ func (w *walk) count(ctx context.Context, u undoer, deadline time.Time) (uint64,
 	if standing == 0 || standing == u.reverted || u.undid == u.reverted {
 		return min(standing, u.undid), nil
 	}
-	brief, cancel := context.WithDeadline(ctx, deadline)
+	brief, cancel := context.WithDeadline(ctx, w.deadline)
 	defer cancel()
 	keys, err := w.keys(brief, u)
 	if err != nil {
@@ -197,13 +207,13 @@ func (w *walk) count(ctx context.Context, u undoer, deadline time.Time) (uint64,
 }
 
 // countLost counts a rollback's reverts that are undone, and not put back.
-func (w *walk) countLost(ctx context.Context, id string, deadline time.Time) (lost uint64, err error) {
+func (w *walk) countLost(ctx context.Context, id string) (lost uint64, err error) {
 	later, err := w.undoersOf(ctx, id)
 	if err != nil {
 		return 0, err
 	}
 	for _, next := range later {
-		n, err := w.count(ctx, next, deadline)
+		n, err := w.count(ctx, next)
 		if err != nil {
 			return 0, err
 		}

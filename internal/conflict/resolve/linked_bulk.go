@@ -27,8 +27,7 @@ const (
 type fate struct {
 	skip  recantpb.SkipReason
 	large bool
-	// counter is the key at which a dry run counts those that only come along. Each of the others is counted by its own
-	// group, since the set may change between two groups' looks at it.
+	// counter is the key at which a dry run counts those that only come along. Each of the others is counted by its own group.
 	counter string
 }
 
@@ -77,11 +76,15 @@ func (w *settler) settleSet(ctx context.Context, r *resolve, maxKeys int) error 
 		return nil
 	}
 	metLarge := false
-	set, err := linked.Find(ctx, s.linked.Source(&pb.ExamineRequest{Scope: w.req.GetScope(), Action: w.req.GetAction(), Purpose: pb.ExamineRequest_BULK}, func(key string) bool {
+	source := s.linked.Source(&pb.ExamineRequest{Scope: w.req.GetScope(), Action: w.req.GetAction(), Purpose: pb.ExamineRequest_BULK}, func(key string) bool {
 		f, known := s.fates.get(job, key)
 		metLarge = metLarge || known && f.large
 		return known && f.large
-	}), r.key, maxKeys)
+	})
+	if w.req.GetDry() {
+		source = s.linked.Until(w.dryMoment(), source)
+	}
+	set, err := linked.Find(ctx, source, r.key, maxKeys)
 	if err != nil {
 		return err
 	}

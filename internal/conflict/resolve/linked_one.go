@@ -38,7 +38,12 @@ func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, sco
 		return nil, nil
 	case asked.GetAction() == setValue && asked.GetOthers() == 0 && (len(set.Keys) > 1 || set.TooLarge):
 		return nil, recantpb.Invalidf("a transaction links %.40q to other conflicts; say with others (--others) whether to keep, restore or merge those, or %s", own.GetKey(), orAlone)
-	case action == keep && (set.TooLarge || len(set.Keys) == 1), len(set.Keys) == 1 && set.Obstacle() == "":
+	case asked.GetAction() == setValue && action == merge:
+		if err := s.checkAllMerge(ctx, scope, set); err != nil {
+			return nil, err
+		}
+	}
+	if action == keep && (set.TooLarge || len(set.Keys) == 1) || len(set.Keys) == 1 && set.Obstacle() == "" {
 		return nil, nil
 	}
 	if asked.GetAction() == setValue {
@@ -49,6 +54,16 @@ func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, sco
 		own.NoMerge, own.Draft = "", &pb.Draft{Replaces: own.GetHead(), Value: asked.GetValue(), Reads: kept[0].GetDraft().GetReads()}
 	}
 	return set, checkSet(set, asked, action, ended, within)
+}
+
+// checkAllMerge refuses to set a value beside a merge that leaves out some linked conflict. The value may take back any of its key's transactions.
+func (s *Resolver) checkAllMerge(ctx context.Context, scope *pb.Scope, merged *linked.Set) error {
+	key := merged.Keys[0].GetKey()
+	all, err := linked.Find(ctx, s.linked.Source(&pb.ExamineRequest{Scope: scope, Action: keep, Purpose: pb.ExamineRequest_WRITE}, nil), key, recantpb.MaxUnitKeys)
+	if err == nil && (all.TooLarge || len(all.Keys) > len(merged.Keys)) && !merged.TooLarge {
+		return recantpb.Invalidf("a transaction that is no target links %.40q to other conflicts, which a merge would leave out; keep or restore those, or %s", key, orAlone)
+	}
+	return err
 }
 
 // checkSet returns why a request may not apply an action to a set, if it may not.

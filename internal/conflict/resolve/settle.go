@@ -52,6 +52,11 @@ func (s *Resolver) handleSettle(ctx context.Context, r *replica.Replica, req *pb
 		return settled, err
 	}
 	w := &settler{View: d, resolver: s, req: req, settled: settled}
+	if req.GetDry() {
+		if err := s.rt.Reach(ctx, r, w.dryMoment()); err != nil {
+			return nil, err
+		}
+	}
 	if err := w.run(); !errors.Is(err, table.ErrSuperseded) {
 		return w.settled, err
 	}
@@ -60,6 +65,16 @@ func (s *Resolver) handleSettle(ctx context.Context, r *replica.Replica, req *pb
 		return nil, err
 	}
 	return readSettled(r.Store(), req.GetJob())
+}
+
+// dryMoment is when a dry run was recorded. It judges all its keys as of then, so that the groups of a set agree.
+func (w *settler) dryMoment() hlc.Timestamp { return hlc.Timestamp(w.req.GetOrder()) }
+
+func (w *settler) headOf(key string) (hlc.Timestamp, error) {
+	if w.req.GetDry() {
+		return w.Group.VersionShown(key, w.dryMoment())
+	}
+	return w.Group.VersionAt(key, hlc.Max)
 }
 
 func (w *settler) run() error {
@@ -87,9 +102,9 @@ func (w *settler) gather(h *trace.History) error {
 	if conflict == nil {
 		return err
 	}
-	head, err := w.Group.VersionAt(h.Key, hlc.Max)
+	head, err := w.headOf(h.Key)
 	if err != nil || head > w.AsOf.For(h.Key) {
-		w.resolves = append(w.resolves, &resolve{key: h.Key}) // it replaces no version, and so will be skipped
+		w.resolves = append(w.resolves, &resolve{key: h.Key, skip: changed})
 		return err
 	}
 	if w.req.GetAction() == restore && h.Adrift(w.AsOf.For(h.Key)) {
@@ -107,7 +122,7 @@ func (w *settler) gather(h *trace.History) error {
 	}
 	if w.together() {
 		taken, err := w.TakenBack(c, w.req.GetAction())
-		if r.linked = len(taken.Members) > 0; err != nil {
+		if r.linked = len(taken.Members) > 0 || taken.More; err != nil {
 			return err
 		}
 	}
@@ -200,7 +215,10 @@ func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []strin
 
 // fateAt returns why a key is skipped, if it is, or reports that the job has resolved it already.
 func (w *settler) fateAt(sw *store.Writer, r *resolve) (_ recantpb.SkipReason, settledInSet bool, err error) {
-	together := w.together() && !w.req.GetDry()
+	if w.req.GetDry() {
+		return r.skip, false, nil
+	}
+	together := w.together()
 	if together {
 		err = sw.CheckUnlocked(r.key)
 	}

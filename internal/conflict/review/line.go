@@ -91,6 +91,23 @@ func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, err
 	}
 }
 
+// mostStretches take a few seconds to read, as they need no values.
+const mostStretches = 5
+
+// readFar visits a line that may be too long for readLine in stretches, the newest first. It returns the last, which is whole if it reaches the onset.
+func readFar(h History, isTarget func(*change.Change) bool, c Case, visit func(*line)) (*line, error) {
+	for n := 1; ; n++ {
+		l, err := readLine(h, isTarget, c)
+		if err != nil {
+			return nil, err
+		}
+		if visit(l); l.whole || n == mostStretches {
+			return l, nil
+		}
+		c.Head = l.below
+	}
+}
+
 func (l *line) holds(onset hlc.Timestamp) bool {
 	return len(l.links) > 0 && l.links[0].version == onset
 }
@@ -187,12 +204,8 @@ func (l *line) passes(version hlc.Timestamp) (bool, error) {
 }
 
 // withdrawn returns the version that each targeted resolve replaced, among the links and the onset.
-func (l *line) withdrawn(onset hlc.Timestamp) (versions []hlc.Timestamp, err error) {
-	for _, k := range l.links {
-		if k.target && k.resolve {
-			versions = append(versions, k.prev)
-		}
-	}
+func (l *line) withdrawn(onset hlc.Timestamp) ([]hlc.Timestamp, error) {
+	versions := l.replacedByTargetedResolves()
 	if l.holds(onset) {
 		return versions, nil
 	}
@@ -201,6 +214,15 @@ func (l *line) withdrawn(onset hlc.Timestamp) (versions []hlc.Timestamp, err err
 		versions = append(versions, c.Prev)
 	}
 	return versions, err
+}
+
+func (l *line) replacedByTargetedResolves() (versions []hlc.Timestamp) {
+	for _, k := range l.links {
+		if k.target && k.resolve {
+			versions = append(versions, k.prev)
+		}
+	}
+	return versions
 }
 
 // lastToAlter returns the newest change, on the line that ends at a version, that altered one of some paths, or zero.
@@ -233,11 +255,17 @@ func (l *line) lastToAlter(version hlc.Timestamp, paths *jsondoc.Paths) (hlc.Tim
 // Withdrawn returns what any resolve of a conflict must declare as read: the version that each resolve
 // among its targets replaced. That opens again the conflict which the undone resolve had settled.
 func Withdrawn(h History, isTarget func(*change.Change) bool, c Case) ([]hlc.Timestamp, error) {
-	l, err := readLine(h, isTarget, c)
+	var newer []hlc.Timestamp
+	l, err := readFar(h, isTarget, c, func(l *line) {
+		if !l.whole {
+			newer = append(newer, l.replacedByTargetedResolves()...)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	return l.withdrawn(c.Onset)
+	versions, err := l.withdrawn(c.Onset)
+	return append(versions, newer...), err
 }
 
 // MergeReads returns what a merge must declare as read: Withdrawn, and where it takes its values from.

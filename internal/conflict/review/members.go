@@ -26,7 +26,7 @@ func memberOf(c *change.Change) Member {
 
 // Taken is what an action would take back of a conflict's key.
 type Taken struct {
-	// Members ascend. More says that there are some, and that the line was too long to find them all.
+	// Members ascend. More says that the line was too long to tell whether those are all.
 	Members []Member
 	More    bool
 	// Untouched says that nothing but targets has changed the key since its onset.
@@ -36,8 +36,23 @@ type Taken struct {
 }
 
 // TakenBack is for an open conflict. A merge takes back the targets, and a restore all since the onset. To keep is to decide on all those too.
-func (e Reader) TakenBack(c Case, action recantpb.ResolveAction) (t Taken, _ error) {
-	l, err := readLine(e, e.Targets.Contains, c)
+func (e Reader) TakenBack(c Case, action recantpb.ResolveAction) (Taken, error) {
+	t, err := TakenBack(e, e.Targets.Contains, c, action)
+	t.More = t.More && e.Group.HasTransactions()
+	return t, err
+}
+
+// TakenBack is the same for any history.
+func TakenBack(h History, isTarget func(*change.Change) bool, c Case, action recantpb.ResolveAction) (t Taken, _ error) {
+	touched := false
+	take := func(links []link) {
+		for _, k := range links {
+			if touched = touched || !k.target; k.member.Of > 0 && (k.target || action != recantpb.ResolveAction_RESOLVE_ACTION_MERGE) {
+				t.Members = append(t.Members, k.member)
+			}
+		}
+	}
+	l, err := readFar(h, isTarget, c, func(l *line) { take(l.links) })
 	if err != nil {
 		return t, err
 	}
@@ -45,14 +60,10 @@ func (e Reader) TakenBack(c Case, action recantpb.ResolveAction) (t Taken, _ err
 	if err != nil && !errors.Is(err, errTooLong) {
 		return t, err
 	}
-	for _, k := range slices.Concat(older, l.links) {
-		if k.member.Of > 0 && (k.target || action != recantpb.ResolveAction_RESOLVE_ACTION_MERGE) {
-			t.Members = append(t.Members, k.member)
-		}
-	}
-	t.More, t.Untouched = len(t.Members) > 0 && (err != nil || !l.whole), l.untouched(c)
+	take(older)
+	t.More, t.Untouched = err != nil || !l.whole, !touched && l.untouched(c)
 	if !l.holds(c.Onset) && l.whole { // a restore goes back past the onset, and past the revert that left that off the line
-		onset, err := e.Change(c.Onset)
+		onset, err := h.Change(c.Onset)
 		if err != nil {
 			return t, err
 		}
@@ -66,7 +77,7 @@ func (e Reader) TakenBack(c Case, action recantpb.ResolveAction) (t Taken, _ err
 		return t, nil
 	}
 	slices.SortFunc(t.Members, func(a, b Member) int { return cmp.Compare(a.Txn.Commit, b.Txn.Commit) })
-	head, err := e.Change(c.Head)
+	head, err := h.Change(c.Head)
 	if err == nil {
 		t.Commit = head.Commit()
 	}

@@ -1,6 +1,7 @@
 package settler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -58,6 +59,9 @@ func (s *Settler) writeSets(ctx context.Context, rows []intake.Row, left heldRow
 		details[i], err = s.detail(ctx, row)
 		return err
 	})
+	if err := cmp.Or(unread...); err != nil { // to go on without that row would be to find its set incomplete
+		return err
+	}
 	for i, row := range rows {
 		if !left.lacks(row) {
 			sets[i], partial[i] = left.take(row, details[i])
@@ -66,8 +70,6 @@ func (s *Settler) writeSets(ctx context.Context, rows []intake.Row, left heldRow
 	for i, err := range sideBySide(rows, func(i int, row intake.Row) (err error) {
 		switch w := row.Write; {
 		case sets[i] == nil:
-		case unread[i] != nil:
-			err = unread[i]
 		case partial[i] == nil:
 			_, err = s.Client.Commit(ctx, client.Transaction{Writes: writesOf(sets[i])})
 		case s.Alone && row.Item == nil:

@@ -127,7 +127,8 @@ func (s *Settler) checkRow(row intake.Row) error {
 	s.states[w.Key] = 0
 	return service.CheckWrite(&recantpb.Write{
 		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: uint64(w.IfVersion), Overwrite: w.Overwrite, Unconditional: w.Unconditional,
-		Actor: w.Actor, Run: w.Run, Reason: w.Reason,
+		Actor: w.Actor, Run: w.Run, Reason: w.Reason, IdempotencyKey: []byte(w.IdempotencyKey),
+		Reads: row.Item.GetReads(), Scans: row.Item.GetScans(), ReadSets: row.Item.GetReadSets(),
 	})
 }
 

@@ -85,7 +85,7 @@ func (w *world) resolve(m *model, key, action string) (_ change, done bool) {
 	keys, torn := m.linkedTo(key, others)
 	if all, _ := m.linkedTo(key, "keep"); len(all) > 1 || torn {
 		if body["as_of"] = w.latest; action == "set" {
-			body["others"] = others
+			body["others"], torn = others, torn || len(keys) < len(all)
 		}
 	}
 	actionOf := func(other string) string { return map[bool]string{true: action, false: others}[other == key] }

@@ -97,9 +97,14 @@ func Fetching(ctx context.Context, transact func() error) error {
 			return err
 		}
 		if l, isLocked := errors.AsType[locked](err); isLocked {
+			if stuck := l.keeper.Stuck(l.key); stuck != nil {
+				return stuck
+			}
 			ticket := locks.Ticket{ID: rand.Uint64()}
 			defer l.keeper.Leave(ticket)
-			_, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}})
+			if _, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}}, 0); ctx.Err() == nil {
+				continue // if the key has become stuck, a batch can now fail that item alone
+			}
 		} else {
 			err = Unfetched(err)()
 		}

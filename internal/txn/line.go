@@ -24,6 +24,8 @@ const (
 type lineID struct {
 	group cluster.GroupID
 	bulk  bool
+	// via, unless it is zero, is a node that passes the calls on. It may repeat them, so they have only inquiries.
+	via cluster.NodeID
 }
 
 // line takes steps to one group.
@@ -47,7 +49,10 @@ type pending struct {
 func (p *pending) wait() *txnpb.Answer { return <-p.answer }
 
 func (c *Coordinator) lineTo(g cluster.GroupID, bulk bool) *line {
-	id := lineID{g, bulk}
+	return c.line(lineID{group: g, bulk: bulk})
+}
+
+func (c *Coordinator) line(id lineID) *line {
 	l, ok := c.lines.Load(id)
 	if !ok {
 		l, _ = c.lines.LoadOrStore(id, &line{lineID: id, hub: c.Hub})
@@ -107,7 +112,7 @@ func (l *line) call(batch []*pending) int {
 		req.Steps[i] = p.step
 	}
 	late := time.AfterFunc(troubledAfter, func() { l.troubled.Store(true) })
-	resp, err := l.hub.steps.Call(l.hub.ctx, l.group, req)
+	resp, err := l.hub.steps.CallThrough(l.hub.ctx, l.via, l.group, req)
 	late.Stop()
 	if l.troubled.Store(err != nil); err != nil {
 		l.fail(batch, recantpb.AsError(err, recantpb.Code_CODE_OUTCOME_UNKNOWN))

@@ -25,6 +25,8 @@ const (
 	queueForAllAfter = 3
 	// An attempt's locks last for about so many exchanges between nodes.
 	attemptRounds = 6
+	// A longer wait for room may have cost a transaction its places at its keys.
+	renewPlacesAfter = 100 * time.Millisecond
 )
 
 var (
@@ -135,16 +137,25 @@ func (r *run) attempt(ctx context.Context, parts []part) (Result, error) {
 	}
 	if r.isBulk {
 		weight := r.bulkWeight()
+		queued := time.Now()
 		if err := r.bulk.Acquire(ctx, weight); err != nil {
 			return Result{}, err
 		}
 		defer r.bulk.Release(weight)
+		if r.contests > 0 && time.Since(queued) > renewPlacesAfter {
+			if err := r.awaitKeys(ctx, parts); err != nil {
+				return Result{}, err
+			}
+		}
 	}
 	// One lapse may be an election's doing. More say that the cluster is slow.
 	patience := r.host.Peers.Stretch(usualPatience, attemptRounds) << min(max(r.lapses-1, 0), 4)
 	a := &txnpb.Attempt{
 		Kind: r.name, Id: max(rand.Uint64(), 1), Began: uint64(r.router.Clock().Now()), Anchor: r.anchor.Key,
 		PatienceMs: uint32(patience.Milliseconds()), Header: r.Header,
+	}
+	if r.router.Layout().ActiveFormat() >= cluster.Format4 {
+		a.Coordinator = uint32(r.host.Self)
 	}
 	var verdict *txnpb.Verdict
 	vote, locked, err := r.prepare(a, parts[1:])
@@ -236,7 +247,7 @@ func (r *run) decide(a *txnpb.Attempt, own part, vote *Vote) (*txnpb.Verdict, er
 	switch {
 	case isUnknown(answer.Error):
 		for {
-			switch asked := r.ask(a); {
+			switch asked := r.askThrough(0, a); {
 			case asked.Verdict.GetCommit() != 0:
 				return asked.Verdict, nil
 			case asked.Error == nil:
@@ -256,11 +267,6 @@ func (r *run) decide(a *txnpb.Attempt, own part, vote *Vote) (*txnpb.Verdict, er
 	}
 	r.noteVersions(keysWritten(own.want.Members), answer.Versions)
 	return answer.Verdict, nil
-}
-
-// ask ends an attempt, unless it has committed.
-func (c *Coordinator) ask(a *txnpb.Attempt) *txnpb.Answer {
-	return c.lineTo(c.router.Layout().GroupOf(a.Anchor), false).send(&txnpb.Step{Op: txnpb.Op_OP_ASK, Attempt: a}).wait()
 }
 
 func finishing(a *txnpb.Attempt, verdict *txnpb.Verdict, keys []string) *txnpb.Step {

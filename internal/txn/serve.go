@@ -119,7 +119,7 @@ func verdictOn(g *store.Group, a *txnpb.Attempt) (*txnpb.Verdict, error) {
 }
 
 // serveAwait queues for some keys. With none, it only shows that the group has a majority.
-func serveAwait(ctx context.Context, r *replica.Replica, want *txnpb.Want) (*txnpb.Waited, error) {
+func (h *Hub) serveAwait(ctx context.Context, r *replica.Replica, want *txnpb.Want) (*txnpb.Waited, error) {
 	if len(want.Members) == 0 {
 		_, err := r.Confirm(ctx)
 		return &txnpb.Waited{Free: true}, err
@@ -128,7 +128,7 @@ func serveAwait(ctx context.Context, r *replica.Replica, want *txnpb.Want) (*txn
 	if err != nil {
 		return nil, err
 	}
-	free, err := keeper.Await(ctx, ticketOf(want), entriesOf(want))
+	free, err := keeper.Await(ctx, ticketOf(want), entriesOf(want), h.host.Peers.Stretch(0, attemptRounds))
 	return &txnpb.Waited{Free: free}, err
 }
 

@@ -97,7 +97,7 @@ func NewHub(rt *route.Router, host *replica.Host) *Hub {
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	// A decision is sent once. If a repeat found a key busy, the locks would be freed while the first copy could still commit.
 	h.steps = route.Register(rt, "txn.Steps", route.Leader|route.Once, h.serveSteps).Divided().Brief(func(*txnpb.Steps) bool { return true })
-	h.await = route.Register(rt, "txn.Await", route.Leader, serveAwait).Divided()
+	h.await = route.Register(rt, "txn.Await", route.Leader, h.serveAwait).Divided()
 	host.OnLead(h.sweep)
 	return h
 }

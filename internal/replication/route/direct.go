@@ -36,3 +36,14 @@ func (m *Method[Req, Resp]) CallOn(ctx context.Context, node cluster.NodeID, g c
 	m.RunOn(ctx, node, calls)
 	return calls[0].Result()
 }
+
+// CallThrough is Call by way of another node, for when this one may not reach the group's leader. That node may repeat
+// the call, and this one does not. With no node it is just Call.
+func (m *Method[Req, Resp]) CallThrough(ctx context.Context, via cluster.NodeID, g cluster.GroupID, req Req) (Resp, error) {
+	if via == 0 {
+		return m.Call(ctx, g, req)
+	}
+	t := &task[Req, Resp]{group: g, req: req}
+	m.attempt(ctx, hop{node: via, relay: true}, []*task[Req, Resp]{t})
+	return t.resp, t.finalErr(m.router)
+}

@@ -16,7 +16,7 @@ import (
 const (
 	// A wait returns after waitFor, as its leader may have been replaced. Its place is kept for keepPlaceFor, from its start.
 	waitFor, keepPlaceFor = 200 * time.Millisecond, 500 * time.Millisecond
-	// A lock that is stuckAfter old has outlasted any election, so nobody waits for it.
+	// A lock that is stuckAfter old has outlasted any election, so nobody waits for it, unless it has been prolonged.
 	stuckAfter = 4 * time.Second
 )
 
@@ -37,7 +37,8 @@ type Keeper struct {
 	mu    sync.Mutex
 	table Table
 	// since says when this leader first had each lock.
-	since map[uint64]time.Time
+	since     map[uint64]time.Time
+	prolonged map[uint64]time.Duration
 	// held is table.Len(), for the plain writes.
 	held    atomic.Int64
 	taken   chan struct{}
@@ -59,7 +60,7 @@ type place struct {
 
 // NewKeeper returns the keeper of a leader that begins with the locks in t.
 func NewKeeper(t *Table) *Keeper {
-	k := &Keeper{since: map[uint64]time.Time{}, taken: make(chan struct{}, 1), waiters: map[Ticket]*waiter{}, queues: map[string][]place{}}
+	k := &Keeper{since: map[uint64]time.Time{}, prolonged: map[uint64]time.Duration{}, taken: make(chan struct{}, 1), waiters: map[Ticket]*waiter{}, queues: map[string][]place{}}
 	for l := range t.All() {
 		k.Put(l)
 	}
@@ -78,6 +79,7 @@ func (k *Keeper) put(l *Lock, since time.Time) (*Lock, time.Time) {
 	old, oldSince := k.table.Put(l), k.since[l.Attempt]
 	if len(l.Entries) == 0 {
 		delete(k.since, l.Attempt)
+		delete(k.prolonged, l.Attempt)
 	} else {
 		k.since[l.Attempt] = since
 		wait.Nudge(k.taken)
@@ -128,8 +130,9 @@ func (k *Keeper) isPromised(t Ticket, e Entry) bool {
 }
 
 // Await queues for some keys, and reports whether none is busy any more. It fails if one is stuck.
-func (k *Keeper) Await(ctx context.Context, t Ticket, wants []Entry) (free bool, _ error) {
-	woken := k.join(t, wants)
+// slack is how much longer than in a quick cluster the caller may take to come back for them.
+func (k *Keeper) Await(ctx context.Context, t Ticket, wants []Entry, slack time.Duration) (free bool, _ error) {
+	woken := k.join(t, wants, keepPlaceFor+slack)
 	for giveUp := time.After(waitFor); ; {
 		busy := k.Busy(t, wants)
 		if busy == nil {
@@ -150,24 +153,33 @@ func (k *Keeper) Await(ctx context.Context, t Ticket, wants []Entry) (free bool,
 	}
 }
 
+// Prolong lets an attempt's lock last so much longer than usual before it counts as stuck.
+func (k *Keeper) Prolong(attempt uint64, by time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, held := k.since[attempt]; held {
+		k.prolonged[attempt] = by
+	}
+}
+
 // Stuck returns the error for a key whose lock is too old to wait for, or nil.
 func (k *Keeper) Stuck(key string) *recantpb.Error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for l := range k.table.holding(key) {
-		if time.Since(k.since[l.Attempt]) >= stuckAfter {
+		if time.Since(k.since[l.Attempt]) >= stuckAfter+k.prolonged[l.Attempt] {
 			return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%.100q is in a transaction, and the shard that knows its outcome does not answer", key)
 		}
 	}
 	return nil
 }
 
-func (k *Keeper) join(t Ticket, wants []Entry) (woken <-chan struct{}) {
+func (k *Keeper) join(t Ticket, wants []Entry, keepFor time.Duration) (woken <-chan struct{}) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.leave(k.waiters[t])
 	w := &waiter{ticket: t, wants: wants, woken: make(chan struct{}, 1)}
-	w.expiry = time.AfterFunc(keepPlaceFor, func() {
+	w.expiry = time.AfterFunc(keepFor, func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.leave(w)

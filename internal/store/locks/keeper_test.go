@@ -31,7 +31,7 @@ func TestAKeyGoesToTheOldestThatStillWaits(t *testing.T) {
 		k, old, young := NewKeeper(&Table{}), Ticket{Since: 1}, Ticket{Since: 2}
 		k.Put(&Lock{Attempt: 1, Stamp: 5, Entries: writing})
 		for _, ticket := range []Ticket{young, old} {
-			if free, err := k.Await(t.Context(), ticket, writing); free || err != nil {
+			if free, err := k.Await(t.Context(), ticket, writing, 0); free || err != nil {
 				t.Fatalf("a wait for a locked key gave %v, %v", free, err)
 			}
 		}

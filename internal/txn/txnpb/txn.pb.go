@@ -147,8 +147,10 @@ type Attempt struct {
 	// The key whose group decides.
 	Anchor string `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// How long its locks are left alone.
-	PatienceMs    uint32 `protobuf:"varint,5,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
-	Header        []byte `protobuf:"bytes,6,opt,name=header,proto3" json:"header,omitempty"`
+	PatienceMs uint32 `protobuf:"varint,5,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	Header     []byte `protobuf:"bytes,6,opt,name=header,proto3" json:"header,omitempty"`
+	// The node that makes it, from format 4 on.
+	Coordinator   uint32 `protobuf:"varint,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Attempt) GetHeader() []byte {
 		return x.Header
 	}
 	return nil
+}
+
+func (x *Attempt) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
 }
 
 // Want is some members, in one group, and their transaction's place among those who wait.
@@ -754,7 +763,7 @@ const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
 	"\x06Member\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\bR\x05check\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"\x94\x01\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"\xb6\x01\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -762,7 +771,8 @@ const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
 	"\x06anchor\x18\x04 \x01(\tR\x06anchor\x12\x1f\n" +
 	"\vpatience_ms\x18\x05 \x01(\rR\n" +
 	"patienceMs\x12\x16\n" +
-	"\x06header\x18\x06 \x01(\fR\x06header\"Z\n" +
+	"\x06header\x18\x06 \x01(\fR\x06header\x12 \n" +
+	"\vcoordinator\x18\a \x01(\rR\vcoordinator\"Z\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12,\n" +

@@ -7,7 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-func overwriting(keys ...string) (writes []*recantpb.Write) {
+func jobsWrites(keys ...string) (writes []*recantpb.Write) {
 	for _, key := range keys {
 		writes = append(writes, &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: key, Value: []byte("1"), Overwrite: true, Actor: "job"})
 	}
@@ -21,7 +21,7 @@ func TestATransactionCommitsOnceThoughAPartitionUnitesItsKeys(t *testing.T) {
 		send := func() (results []string) {
 			for i := range 8 {
 				reply := mustCall(via, api.Transact, &recantpb.TransactRequest{
-					Writes: overwriting(fmt.Sprintf("wallet/{c%d}/b", i), fmt.Sprintf("wallet/{c%d}/a", i)),
+					Writes: jobsWrites(fmt.Sprintf("wallet/{c%d}/b", i), fmt.Sprintf("wallet/{c%d}/a", i)),
 					Checks: []*recantpb.Ref{{Key: fmt.Sprintf("freeze/{c%d}", i)}}, IdempotencyKey: []byte([]string{"", recantpb.SingleUsePrefix}[i%2] + "pay"),
 				})
 				results = append(results, reply.Txn)
@@ -43,7 +43,7 @@ func TestRefusalsFollowTheirKeysToANewPartition(t *testing.T) {
 			t.Helper()
 			batch := &recantpb.WriteRequest{}
 			for i := range 700 { // several pages of each group's
-				write := overwriting(fmt.Sprintf("account/{c%d}", i))[0]
+				write := jobsWrites(fmt.Sprintf("account/{c%d}", i))[0]
 				write.IdempotencyKey, batch.Writes = []byte("open"), append(batch.Writes, write)
 			}
 			for i, result := range mustCall(via, api.Write, batch).Results {
@@ -53,7 +53,7 @@ func TestRefusalsFollowTheirKeysToANewPartition(t *testing.T) {
 			}
 			for i := range 16 {
 				req := &recantpb.TransactRequest{IdempotencyKey: []byte("pay"), Checks: []*recantpb.Ref{{Key: fmt.Sprintf("account/{c%d}/a", i)}},
-					Writes: overwriting(fmt.Sprintf("account/{c%d}/b", i), fmt.Sprintf("account/{c%d}/c", i+i%2))}
+					Writes: jobsWrites(fmt.Sprintf("account/{c%d}/b", i), fmt.Sprintf("account/{c%d}/c", i+i%2))}
 				if _, err := call(via, api.Transact, req); recantpb.CodeOf(err) != recantpb.Code_CODE_ACTOR_SUSPENDED {
 					t.Fatalf("transaction %d gave %v", i, err)
 				}

@@ -32,6 +32,7 @@ func finalize(draft *cluster.Layout, f *wire.Finalization) error {
 			return errMembersChanged
 		}
 		draft.Format = format
+		draft.ReserveInheritedEpochs()
 	}
 	return nil
 }

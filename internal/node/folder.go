@@ -71,7 +71,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 		return nil, "", err
 	}
 	layout.Partitions = o.Partitions
-	if layout.Gaps, layout.InheritedGaps = o.Gaps, len(o.Gaps); o.Ranges != nil {
+	if layout.Inherit(o.Gaps); o.Ranges != nil {
 		layout.Ranges = o.Ranges
 	}
 	identities, err := cluster.NewIdentities(layout)

@@ -80,7 +80,7 @@ func Recovered(signer *auth.Signer, layout *cluster.Layout, reports []recovery.R
 		return nil, false, err
 	}
 	// The node that was called may be an empty one, which knows of no revocation. A history that is given up has operators of its own.
-	givesUp := contradicted || layout.LastRecovery().Epoch > formerEpoch(layout)+1
+	givesUp := contradicted || layout.LastRecovery().Epoch > layout.EpochAfter(formerEpoch(layout))
 	by, void, err := signer.VerifyRecovering(token)
 	if last := p.Signing.Recoverer; void != nil && (last == nil || last.Replaced) {
 		err = void

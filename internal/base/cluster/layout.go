@@ -110,6 +110,8 @@ type Layout struct {
 	Gaps       []Gap      `json:"gaps,omitempty"`
 	// InheritedGaps counts the first of those, which came with a restored history and are of another cluster's epochs.
 	InheritedGaps int `json:"inherited_gaps,omitempty"`
+	// InheritedEpochs is the highest of those epochs. The first recovery takes the next number. Before format 4 it is zero.
+	InheritedEpochs uint64 `json:"inherited_epochs,omitempty"`
 	// Branches and BranchTerm are left by vouches in format 2, and are only passed on.
 	Branches   Branches `json:"branches,omitempty"`
 	BranchTerm uint64   `json:"branch_term,omitempty"`

@@ -17,6 +17,7 @@ import (
 
 // Epoch is the digests of the plans that have led to it, oldest first, each followed by a dot. A cluster that has never
 // been recovered is in the zero epoch. Nodes in different epochs exchange no log, layout or policy.
+// A restored cluster's first recovery adds a placeholder for each number that it has inherited.
 type Epoch string
 
 // Number counts the recoveries that have led to the epoch. Two epochs that have parted may have the same number.
@@ -57,8 +58,8 @@ func PartedAt(later *cluster.Layout, epoch uint64) hlc.Timestamp {
 			first = min(first, r.At)
 		}
 	}
-	for _, gap := range later.Gaps {
-		if gap.Epoch > epoch+1 { // it may cover an epoch that was given up, and is not listed
+	for _, gap := range later.Gaps[later.InheritedGaps:] {
+		if gap.Epoch > later.EpochAfter(epoch) { // it may cover an epoch that was given up, and is not listed
 			first = min(first, max(gap.After, 1))
 		}
 	}

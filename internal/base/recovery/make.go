@@ -58,9 +58,10 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	if p.Layout, err = s.nextLayout(lines, p.Groups); err != nil {
 		return nil, err
 	}
+	p.Skipped = p.Layout.EpochAfter(p.After.Number()) - p.After.Number() - 1
 	p.Layout.Epoch = string(p.Epoch())
 	p.Layout.Recoveries = append(slices.Clip(p.Layout.Recoveries),
-		cluster.Recovery{Epoch: p.After.Number() + 1, At: p.Order.At, Actor: order.Actor, Via: order.Via, Reason: order.Reason, Request: order.Request})
+		cluster.Recovery{Epoch: p.Epoch().Number(), At: p.Order.At, Actor: order.Actor, Via: order.Via, Reason: order.Reason, Request: order.Request})
 	for _, g := range p.Groups {
 		if g.Verdict == Gap {
 			p.Layout.Gaps = append(slices.Clip(p.Layout.Gaps), p.GapOf(g))

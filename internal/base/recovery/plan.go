@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -50,6 +51,8 @@ type Plan struct {
 	// only if fenced disks are recovered, and the new epoch must then fence the disks that had fenced those.
 	From  Epoch `json:"from,omitempty"`
 	After Epoch `json:"after,omitempty"`
+	// Skipped counts the numbers above After's that a restored history has used.
+	Skipped uint64 `json:"skipped,omitempty"`
 	// Disks go on, and are in the order of their nodes. Fenced has the other members that the layout knows.
 	Disks  []Disk           `json:"disks"`
 	Fenced []cluster.NodeID `json:"fenced,omitempty"`
@@ -92,7 +95,7 @@ type Group struct {
 
 // GapOf returns where a group's writes may be missing, if its verdict is Gap or turns into that.
 func (p *Plan) GapOf(g Group) cluster.Gap {
-	return cluster.Gap{Epoch: p.After.Number() + 1, FirstShard: g.Range.First, LastShard: g.Range.Last, After: g.Since, UpTo: p.Order.At}
+	return cluster.Gap{Epoch: p.Epoch().Number(), FirstShard: g.Range.First, LastShard: g.Range.Last, After: g.Since, UpTo: p.Order.At}
 }
 
 // Loses reports whether an operator must accept a loss.
@@ -102,7 +105,7 @@ func (p *Plan) Loses() bool {
 
 // Epoch returns the one that the plan begins. The nonces make it unlike any other.
 func (p *Plan) Epoch() Epoch {
-	return p.After + Epoch(digest(p.After, p.Disks, uint64(p.Order.At))+".")
+	return p.After + Epoch(strings.Repeat("0.", int(p.Skipped))+digest(p.After, p.Disks, uint64(p.Order.At))+".")
 }
 
 // Lists reports whether a disk goes on.

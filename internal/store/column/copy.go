@@ -54,7 +54,7 @@ func (c *Column) CarryCatalog() error {
 		return nil
 	}
 	return k.use(func(vfs.File) error { // which takes a missing one for damage
-		return vfs.Copy(c.fs, c.catalogPath(k.generation), c.catalogPath(k.generation+1))
+		return copyWhole(c.fs, c.catalogPath(k.generation), c.catalogPath(k.generation+1))
 	})
 }
 

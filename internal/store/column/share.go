@@ -3,7 +3,6 @@ package column
 import (
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -50,13 +49,13 @@ func (l *Legacy) Share(dirs []string) (err error) {
 		}
 	}
 	if state.Listed > 0 {
-		share(vfs.Copy, c.catalogPath(state.Generation), dirs)
+		share(copyWhole, c.catalogPath(state.Generation), dirs)
 	}
 	listErr := c.catalog().each(state.Held(), state.Listed, func(e Entry) { share(vfs.LinkOrCopy, c.pathOf(e.Number, e.Generation), dirs) })
 	for i, desc := range state.Segments {
 		switch path := c.pathOf(state.Listed+i, desc.Generation); {
 		case !desc.Sealed():
-			share(vfs.Copy, path, dirs)
+			share(copyWhole, path, dirs)
 		case l.footer == nil || i+1 < len(state.Segments):
 			share(vfs.LinkOrCopy, path, dirs)
 		case len(dirs) > 0:
@@ -67,22 +66,6 @@ func (l *Legacy) Share(dirs []string) (err error) {
 	return errors.Join(err, listErr)
 }
 
-func (l *Legacy) copyAndSeal(disk vfs.FS, from, to string) (err error) {
-	open, err := disk.Open(from, vfs.SequentialReadsOption)
-	if err != nil {
-		return err
-	}
-	defer open.Close()
-	sealed, err := disk.Create(to, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, sealed.Close()) }()
-	if _, err := io.Copy(sealed, io.LimitReader(open, l.State.Segments[len(l.State.Segments)-1].IndexAt)); err != nil {
-		return err
-	}
-	if _, err := sealed.Write(slices.Clone(l.footer)); err != nil { // a vfs.File may alter what it is given
-		return err
-	}
-	return sealed.Sync()
+func (l *Legacy) copyAndSeal(disk vfs.FS, from, to string) error {
+	return copyFile(disk, from, to, l.State.Segments[len(l.State.Segments)-1].IndexAt, l.footer)
 }

@@ -8,13 +8,16 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/arena"
 )
 
-// Sector is room for the least direct read.
+// largestSectorBytes is the most that Linux allows.
+const largestSectorBytes = 64 << 10
+
+// Sector is room for the least direct read on any disk.
 type Sector struct{ memory []byte }
 
 // NewSector returns one for one goroutine at a time.
 func NewSector() *Sector {
 	s := new(Sector)
-	s.memory = arena.Make[byte](s, sectorBytes)
+	s.memory = arena.Make[byte](s, largestSectorBytes)
 	return s
 }
 

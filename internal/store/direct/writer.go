@@ -2,6 +2,7 @@ package direct
 
 import (
 	"errors"
+	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,11 +58,7 @@ func (w *Writer) Flush() error {
 	}
 	whole, padded := len(w.buf)&^(sectorBytes-1), w.buf[:(len(w.buf)+sectorBytes-1)&^(sectorBytes-1)]
 	clear(padded[len(w.buf):])
-	writeAt := vfs.File.WriteAt
-	if w.direct {
-		writeAt = writeDirectly
-	}
-	if _, err := writeAt(w.file, padded, w.offset); err != nil {
+	if err := w.write(padded); err != nil {
 		return err
 	}
 	w.buf, w.offset = append(w.buf[:0], w.buf[whole:]...), w.offset+int64(whole)
@@ -69,6 +66,21 @@ func (w *Writer) Flush() error {
 		return nil
 	}
 	_, err := w.file.SyncTo(w.offset) // one large sync at the end would hold up others' on the same disk
+	return err
+}
+
+// write turns to the cache for good if the disk wants more alignment than sectorBytes.
+func (w *Writer) write(sectors []byte) error {
+	if w.direct {
+		if _, err := writeDirectly(w.file, sectors, w.offset); !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+		if err := useCache(w.file); err != nil {
+			return err
+		}
+		w.direct = false
+	}
+	_, err := w.file.WriteAt(sectors, w.offset)
 	return err
 }
 

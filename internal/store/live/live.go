@@ -27,6 +27,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 const (
@@ -119,7 +120,11 @@ func (d *Dir) readList() ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	return io.ReadAll(f)
+	stored, err := io.ReadAll(f)
+	if codec.IsBadSector(err) {
+		return nil, nil
+	}
+	return stored, err
 }
 
 // Floor returns what SetFloor was last given.

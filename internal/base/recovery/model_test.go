@@ -24,7 +24,7 @@ import (
 
 var (
 	modelSeed  = flag.Uint64("model.seed", 0, "the first walk of the model of recovery")
-	modelSeeds = flag.Uint64("model.seeds", 400, "how many walks it takes")
+	modelSeeds = flag.Uint64("model.seeds", 600, "how many walks it takes")
 )
 
 // mistake is an error that is planted, to show that the model can find one.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -134,6 +135,10 @@ func TestAFinalBackupHasExactlyThePartitionsThatRacingDeclarationsMake(t *testin
 	})
 }
 
+func (m *machine) hasSavedLayoutWith(text string) bool {
+	return bytes.Contains(m.disk.Read("/layout"), []byte(text))
+}
+
 func TestANodeThatHasNotHeardOfAPartitionMissesNoRecord(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 5, 4), func(s *scenario) {
@@ -144,6 +149,9 @@ func TestANodeThatHasNotHeardOfAPartitionMissesNoRecord(t *testing.T) {
 			heal, prefix := s.cutOneWay(s.except(late), set(late)), fmt.Sprint("late", n, "/")
 			s.must(declare(s.machines[0], prefix))
 			keys, found := s.mustCreateBraced(s.machines[0], prefix, "c1"), 0
+			if late.hasSavedLayoutWith(prefix) || n > 0 && !late.hasSavedLayoutWith(fmt.Sprint("late", n-1, "/")) {
+				t.Fatalf("%s should have heard of each partition but %s", late, prefix)
+			}
 			time.AfterFunc(50*time.Millisecond, heal) // by when it has planned the call
 			count := func(records []*recantpb.Record) {
 				found = len(slices.DeleteFunc(records, func(r *recantpb.Record) bool { return r.Version == 0 }))

@@ -7,6 +7,7 @@ package simdisk
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -207,6 +208,17 @@ func (d *Disk) Flip(name string) {
 	b[0] ^= 1 << d.rng.IntN(8)
 	_, err = f.WriteAt(b, at)
 	must(errors.Join(err, f.Sync(), f.Close()))
+}
+
+// Read returns a file's bytes, even while a process runs.
+func (d *Disk) Read(name string) []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, err := d.data.Open(name)
+	must(err)
+	text, err := io.ReadAll(f)
+	must(errors.Join(err, f.Close()))
+	return text
 }
 
 // Remove deletes a file or a folder, durably, while no process runs.

@@ -7,5 +7,5 @@
 - **Fix:** A disk counts as lost until its log reaches its floor. While such disks are a majority, no doubt ends and no floor falls. The status says that most disks are empty or old. Putting one right disk back ends the wait with no loss, and so does an operator's word, which is recorded.
 - **Not chosen:** To refill if the survivor is still the leader. It cannot show that the others did not elect another and take writes before they lost their disks.
 - **Cost:** Two of three disks that are replaced at once need an operator, even if the third has everything.
-- **Left:** Until an upgrade is finalized, the census knows only of empty disks and its own, since the last release refuses the field that tells of old ones.
+- **Left:** Until an upgrade was finalized, the census knew only of empty disks and its own. That has [its own page](old-disks-refill-before-finalize.md).
 - **Test:** In internal/verify/sim, `TestALostMajorityDoesNotRefillFromTheRest` and `TestADiskCountsAsLostUntilItHasCaughtUp`.

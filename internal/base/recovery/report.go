@@ -59,6 +59,8 @@ type Replica struct {
 	Log  Log    `json:"log,omitzero"`
 	// Floor bounds what the replica may have acknowledged and then forgotten.
 	Floor Entry `json:"floor,omitzero"`
+	// Firm, since format 4, is as much of that as is known to be committed, if the log has yet to reach it.
+	Firm Entry `json:"firm,omitzero"`
 	// Known is the newest membership that it knows to be committed. Its log need not have that.
 	Known Members `json:"known,omitzero"`
 	// Logged has the membership that it has applied, and then all later ones in its log.

@@ -88,6 +88,8 @@ func (l *line) judge() Group {
 		g.Verdict, g.Why = Gap, "the group changed its members after the best copy was written"
 	case short != nil:
 		g.Verdict, g.Why = Gap, fmt.Sprintf("a write may have reached only %s", l.names(short...))
+	case slices.ContainsFunc(l.traces[l.source.Group], func(t trace) bool { return l.source.Log.End().Compare(t.Firm) < 0 }):
+		g.Verdict, g.Why = Gap, "a write that is known to have been committed is on none of the disks"
 	case len(l.firsts.with(Lost)) > 0:
 		g.Verdict, g.Why = Gap, "an interrupted recovery may have gone on at "+l.names(l.firsts.with(Lost)...)
 	case len(trusted) > 0:

@@ -29,6 +29,7 @@ type facts struct{ r *Replica }
 
 func (f facts) End() restart.EntryID             { return f.r.log.end() }
 func (f facts) Holds(id restart.EntryID) bool    { return f.r.log.holds(id) }
+func (f facts) LastCommitted() restart.EntryID   { return f.r.committed() }
 func (f facts) Leaderless() bool                 { return f.r.raft != nil && !f.r.Following() }
 func (f facts) LayoutConfirmed() bool            { return f.r.host.layoutConfirmed() }
 func (f facts) Format() cluster.Format           { return f.r.host.Layout().ActiveFormat() }

@@ -145,6 +145,9 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 		Group: r.id, Term: r.voter.Term, Known: outlineOf(r.voter.Known), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
 		Log: recovery.Log{Committed: recovery.Entry(committed)}, Floor: recovery.Entry(floor),
 	}
+	if firm := r.voter.FirmFloor(); r.host.Layout().ActiveFormat() >= cluster.Format4 && r.log.end().Before(firm) {
+		o.Firm = recovery.Entry(firm)
+	}
 	if m := r.members(); m.GetVersion() > 0 {
 		o.Logged = append(o.Logged, outlineOf(m.Membership))
 	}

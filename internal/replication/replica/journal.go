@@ -92,7 +92,7 @@ func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
 	}
 	if record != nil {
 		r.voter.Committed, r.loggedTick = r.committed(), r.host.ticks
-		record.Group, record.State = uint32(r.id), r.voter.Logged(r.log.end().Index)
+		record.Group, record.State = uint32(r.id), r.voter.Logged(r.log.end().Index, r.host.Layout().ActiveFormat())
 	}
 	r.unsynced.Add(1)
 	r.host.journal.queue.leave(journalItem{record, func() {

@@ -13,6 +13,9 @@ import (
 // If every voter answers, the floor comes down to the best of those ends: an acknowledged entry is on a
 // majority of the disks, and so on one that is sound. If some are missing, only an operator can end the wait.
 //
+// It never comes below an entry that the poll showed to be committed. If no log has that, more disks are old than know it.
+// Before format 4 a poll does not say what is committed, so anything that a voter held may be.
+//
 // A floor may also be in the log of a newcomer whose seat is not known to be committed. That one cannot lead, so its
 // log does not count. What it holds was acknowledged only if a majority of the old voters hold it too, unless it holds
 // the change after the one that seats it. But that shows its seat to be committed, and the census starts again with it as a voter.
@@ -70,7 +73,7 @@ func (m *Machine) takeCensusAnswer(from cluster.NodeID, a *wire.LogEnd) {
 }
 
 // lowerFloorIfLost acts once every voter has answered, and knows the members. It gives up nothing that may have been
-// committed, as is so if most disks have lost something, or none reaches the known membership.
+// committed, as is so if most disks have lost something, or none reaches the known membership and the firm floor.
 func (m *Machine) lowerFloorIfLost() {
 	c, voters := m.census, m.census.voters.voters()
 	missing := func(id cluster.NodeID) bool { return c.answers[id].GetKnown().GetVersion() != m.Known.GetVersion() }
@@ -80,7 +83,7 @@ func (m *Machine) lowerFloorIfLost() {
 	lost := func(id cluster.NodeID) bool {
 		return m.endOf(id).Index == 0 || c.answers[id].GetLost() || id == m.config.Self && m.Lost
 	}
-	if best := m.bestHeld(voters); best.Before(m.Floor) && !best.Before(EntryOf(m.Known)) && !c.voters.mostly(lost) {
+	if best := m.bestHeld(voters); best.Before(m.Floor) && !best.Before(LaterOf(EntryOf(m.Known), m.FirmFloor())) && !c.voters.mostly(lost) {
 		m.lowerFloor(best)
 	}
 }

@@ -21,7 +21,7 @@ import (
 // mayBeFormer reports whether enough answers still leave it open that the group has gone on without them.
 func (m *Machine) mayBeFormer() bool {
 	p, placed := m.poll, m.config.Cluster.Placement()
-	if m.isUnlistedSoleVoter(placed) || p.mostlyLost() || m.Known.GetAway() != 0 && p.anyLost(m.Known.Staying()) && !p.tally.anySound() {
+	if m.isUnlistedSoleVoter(placed) || p.mostlyLost() || m.Known.GetAway() != 0 && slices.ContainsFunc(m.Known.Staying(), p.lost) && !p.tally.anySound() {
 		return true
 	}
 	return !p.tally.anySound() && !p.justMade && (!m.config.Cluster.LayoutConfirmed() || m.patient())
@@ -33,13 +33,13 @@ func (m *Machine) isUnlistedSoleVoter(placed Placement) bool {
 
 func (m *Machine) patient() bool { return m.ticks < m.poll.patientUntil }
 
-func (p *poll) mostlyLost() bool {
-	return p.tally.mostly(func(id cluster.NodeID) bool { return p.lost[id] })
+// lost reports whether a node has said that it has no log and no floor, or is known to have lost some.
+func (p *poll) lost(id cluster.NodeID) bool {
+	a := p.said[id]
+	return a != nil && (a.EndIndex == 0 || a.Lost)
 }
 
-func (p *poll) anyLost(of []cluster.NodeID) bool {
-	return slices.ContainsFunc(of, func(id cluster.NodeID) bool { return p.lost[id] })
-}
+func (p *poll) mostlyLost() bool { return p.tally.mostly(p.lost) }
 
 // Blocked reports whether the group has enough voters up to serve, and yet this one waits for a missing node or an operator.
 func (m *Machine) Blocked() bool {

@@ -21,6 +21,8 @@ type Raft interface {
 	// End returns the log's last entry, synced or not.
 	End() EntryID
 	Holds(EntryID) bool
+	// LastCommitted returns the log's last entry that is known to be committed.
+	LastCommitted() EntryID
 	// ChangesAfter returns the memberships in the log after an index.
 	ChangesAfter(index uint64) []*wire.Membership
 	// Matched returns the last entry that the replica, as the leader, counts a node as holding. Otherwise it returns nil.
@@ -213,7 +215,7 @@ func (m *Machine) learn(members *wire.Membership) {
 // Appended says that Raft has added to the log. The Record must be logged with those entries.
 func (m *Machine) Appended() {
 	if !m.BelowFloor() {
-		m.Floor, m.Lost = EntryID{}, false
+		m.Floor, m.LeastFloor, m.Lost = EntryID{}, EntryID{}, false
 	}
 }
 

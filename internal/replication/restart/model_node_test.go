@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -52,6 +53,8 @@ func (n *modelNode) disk() modelDisk { return modelDisk{n.saved, n.log} }
 
 func (n *modelNode) End() EntryID { return n.log.end() }
 
+func (n *modelNode) LastCommitted() EntryID { return n.log[:min(n.commit, len(n.log))].end() }
+
 func (n *modelNode) Holds(id EntryID) bool {
 	return id.Index <= uint64(len(n.log)) && n.log[:id.Index].end() == id
 }
@@ -87,7 +90,7 @@ func (n *modelNode) LayoutConfirmed() bool       { return true }
 func (n *modelNode) Silent(cluster.NodeID) bool  { return true }
 func (n *modelNode) Running(cluster.NodeID) bool { return false }
 
-func (n *modelNode) Format() cluster.Format { return cluster.Supported.Newest }
+func (n *modelNode) Format() cluster.Format { return cmp.Or(n.model.format, cluster.Supported.Newest) }
 
 func (m *model) start(n *modelNode, disk modelDisk) {
 	*n = modelNode{model: m, id: n.id, log: disk.log, saved: disk.Record}

@@ -31,7 +31,7 @@ type model struct {
 	steps     [][]any
 }
 
-func runModel(s setup, seed uint64) *model {
+func newModel(s setup, seed uint64) *model {
 	m := &model{
 		Rand: rand.New(rand.NewPCG(seed, 0)), setup: s, seen: map[string]bool{}, first: &wire.Membership{Version: 1, Term: 1, Index: 1},
 		images: map[cluster.NodeID][]modelDisk{}, machines: map[cluster.NodeID][]modelDisk{},
@@ -52,6 +52,11 @@ func runModel(s setup, seed uint64) *model {
 		}
 		m.start(m.nodes[id], disk)
 	}
+	return m
+}
+
+func runModel(s setup, seed uint64) *model {
+	m := newModel(s, seed)
 	frail, optional := s.size/2, []func(){m.restart, m.reboot, m.oldDisk, m.oldDisk, m.forgetAtOnce, m.deliverOne, m.calm}
 	if s.anyDiskIsLost {
 		frail = len(m.nodes)

@@ -35,9 +35,9 @@ type poll struct {
 	nonce uint64
 	// tally starts again whenever the known membership changes.
 	tally tally
-	// term and end are the highest so far, this replica's own included.
-	term uint64
-	end  EntryID
+	// term, end and firm are the highest so far, this replica's own included. firm is an entry that must not be given up.
+	term      uint64
+	end, firm EntryID
 	// leader has answered as the leader of leaderTerm, and counts nothing as held here that is not.
 	leader     cluster.NodeID
 	leaderTerm uint64
@@ -45,8 +45,8 @@ type poll struct {
 	spareTicks int
 	// allEmpty says that every member has answered with an empty log.
 	allEmpty bool
-	// lost says, for each node that has answered and for this one, whether it had no log and no floor, or is known to have lost some.
-	lost map[cluster.NodeID]bool
+	// said has the answer of each node that has given one, and this one's own.
+	said map[cluster.NodeID]*wire.Standing
 	// justMade says that this is the first start of a cluster that was created a moment ago.
 	justMade bool
 	// Until patientUntil, a tick, a newer layout may yet come.
@@ -54,6 +54,34 @@ type poll struct {
 }
 
 func (m *Machine) bestEnd() EntryID { return LaterOf(m.config.Raft.End(), m.Floor) }
+
+// standing returns what the replica says of itself.
+func (m *Machine) standing() *wire.Standing {
+	end := m.bestEnd()
+	s := &wire.Standing{
+		Known: m.Known, Pending: m.pending(), Term: m.Term, EndTerm: end.Term, EndIndex: end.Index,
+		Incarnations: []byte(m.Incarnations), Doubtful: m.Doubtful, Lost: m.Lost,
+	}
+	if m.config.Cluster.Format() >= cluster.Format4 {
+		firm := LaterOf(m.config.Raft.LastCommitted(), m.FirmFloor())
+		s.Firm = &wire.EntryID{Term: firm.Term, Index: firm.Index}
+	}
+	return s
+}
+
+func endIn(s *wire.Standing) EntryID { return At(s.EndTerm, s.EndIndex) }
+
+// count adds what a node has said to the poll.
+func (m *Machine) count(id cluster.NodeID, s *wire.Standing) {
+	p := m.poll
+	p.said[id], p.term, p.end = s, max(p.term, s.Term), LaterOf(p.end, endIn(s))
+	if s.Firm != nil {
+		p.firm = LaterOf(p.firm, At(s.Firm.Term, s.Firm.Index))
+	} else if m.Known.IsVoter(id) {
+		p.firm = LaterOf(p.firm, endIn(s))
+	}
+	p.tally.requireOf(s.Pending...)
+}
 
 func (m *Machine) beginPoll() {
 	c := m.config
@@ -68,8 +96,8 @@ func (m *Machine) beginPoll() {
 
 func (m *Machine) restartPoll() {
 	p, self := m.poll, m.config.Self
-	p.tally, p.end = newTally(self), m.bestEnd()
-	p.lost, p.allEmpty = map[cluster.NodeID]bool{self: p.end.Index == 0 || m.Lost}, false
+	p.tally, p.end, p.firm = newTally(self), m.bestEnd(), EntryID{}
+	p.said, p.allEmpty = map[cluster.NodeID]*wire.Standing{}, false
 	if m.Known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		p.tally.require(m.config.Cluster.Placement().Wanted)
 	}
@@ -77,7 +105,7 @@ func (m *Machine) restartPoll() {
 		p.tally.require(append(m.Known.Staying(), away))
 	}
 	p.tally.requireOf(m.Known)
-	p.tally.requireOf(m.pending()...)
+	m.count(self, m.standing())
 	m.settle()
 }
 
@@ -127,11 +155,8 @@ func (m *Machine) askPoll() {
 // holds could never be reached, and for that of the asker's incarnation.
 func (m *Machine) answerPoll(from cluster.NodeID, q *wire.Standing, current bool) {
 	m.learn(q.Known)
-	end := m.bestEnd()
-	a := &wire.Standing{
-		Group: q.Group, Nonce: q.Nonce, Known: m.Known, Pending: m.pending(), Term: m.Term, EndTerm: end.Term, EndIndex: end.Index,
-		Incarnations: []byte(m.Incarnations), Doubtful: m.Doubtful, Lost: m.Lost,
-	}
+	a := m.standing()
+	a.Group, a.Nonce = q.Group, q.Nonce
 	if current && q.Nonce != 0 {
 		a.Matched, m.out.Ticket = m.config.Raft.Matched(from), q.Nonce
 	}
@@ -141,20 +166,20 @@ func (m *Machine) answerPoll(from cluster.NodeID, q *wire.Standing, current bool
 func (m *Machine) takePollAnswer(from cluster.NodeID, a *wire.Standing, current bool) {
 	m.learn(a.Known)
 	p := m.poll
-	if p == nil || !current || a.Dropped || a.Nonce != p.nonce || a.Known.GetVersion() != m.Known.GetVersion() || !p.wants(from, a) {
+	if p == nil || !current || a.Dropped || a.Nonce != p.nonce || a.Known.GetVersion() != m.Known.GetVersion() || !m.wants(from, a) {
 		return
 	}
-	p.tally.answers[from], p.lost[from] = a.Doubtful || uint32(from) == m.Known.GetAway(), a.EndIndex == 0 || a.Lost
-	p.tally.requireOf(a.Pending...)
-	p.term, p.end = max(p.term, a.Term), LaterOf(p.end, At(a.EndTerm, a.EndIndex))
+	p.tally.answers[from] = a.Doubtful || uint32(from) == m.Known.GetAway()
+	m.count(from, a)
 	if held := a.Matched; held != nil && a.Term == p.term && (held.Index == 0 || m.config.Raft.Holds(At(held.Term, held.Index))) {
 		p.leader, p.leaderTerm = from, a.Term
 	}
 	m.settle()
 }
 
-// wants reports whether an answer could add anything. While most disks are lost any may, as its sender may have caught up.
-func (p *poll) wants(from cluster.NodeID, a *wire.Standing) bool {
+// wants reports whether an answer could add anything. While lost disks hold the poll up any may, as its sender may have caught up.
+func (m *Machine) wants(from cluster.NodeID, a *wire.Standing) bool {
+	p := m.poll
 	wasDoubtful, answered := p.tally.answers[from]
 	return slices.Contains(p.tally.voters(), from) && (!answered || wasDoubtful && !a.Doubtful || p.mostlyLost())
 }
@@ -168,7 +193,7 @@ func (m *Machine) settle() {
 		if m.Known.Term > m.Term {
 			m.Term, m.Vote = m.Known.Term, 0
 		}
-		m.endDoubt(EntryOf(m.Known), false)
+		m.endDoubt(EntryOf(m.Known), EntryOf(m.Known), false)
 	case len(m.WaitingFor()) > 0:
 	case p.end.Index == 0: // a new cluster's logs start at 1, so this is not a new cluster
 		p.allEmpty = true
@@ -176,16 +201,19 @@ func (m *Machine) settle() {
 	case !m.Known.IsVoter(self), m.mayBeFormer():
 	case p.leader != 0 && p.leaderTerm == p.term:
 		m.Term, m.Vote = p.term, uint64(p.leader)
-		m.endDoubt(p.end, lost)
+		m.endDoubt(p.end, p.firm, lost)
 	case p.spareTicks >= leaderTicks || !slices.ContainsFunc(p.tally.voters(), m.mayYetAnswer):
 		m.Term, m.Vote = p.term+1, 0
-		m.endDoubt(p.end, lost)
+		m.endDoubt(p.end, p.firm, lost)
 	}
 }
 
-func (m *Machine) endDoubt(floor EntryID, lost bool) {
+func (m *Machine) endDoubt(floor, firm EntryID, lost bool) {
 	m.Abandon()
-	m.Doubtful, m.Floor = false, floor
+	m.Doubtful, m.Floor, m.LeastFloor = false, floor, EntryID{}
+	if firm.Before(floor) {
+		m.LeastFloor = firm
+	}
 	m.Lost = lost && m.BelowFloor()
 	m.out.Save, m.out.Start = true, true
 }

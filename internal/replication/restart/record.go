@@ -1,6 +1,11 @@
 package restart
 
-import "github.com/harbor-mutual/recant/internal/replication/wire"
+import (
+	"cmp"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
 
 // EntryID names a log entry.
 type EntryID struct{ Term, Index uint64 }
@@ -31,6 +36,8 @@ type Record struct {
 	Doubtful, Lost bool
 	// Floor is at or after every entry that it may have acknowledged and forgotten.
 	Floor EntryID
+	// LeastFloor is the lowest that a census may bring the floor. Zero says that it cannot come down.
+	LeastFloor EntryID
 	// Known is the newest membership that is known to be committed. It may be ahead of the log.
 	Known        *wire.Membership
 	Incarnations Incarnations
@@ -42,15 +49,22 @@ type Record struct {
 func RecordFrom(s *wire.VoterState) Record {
 	return Record{
 		Term: s.Term, Vote: s.Vote, Doubtful: s.Doubtful, Lost: s.Lost, Floor: At(s.FloorTerm, s.FloorIndex), Known: s.Known,
-		Incarnations: Incarnations(s.Incarnations), Committed: At(s.CommittedTerm, s.CommittedIndex),
+		Incarnations: Incarnations(s.Incarnations), Committed: At(s.CommittedTerm, s.CommittedIndex), LeastFloor: At(s.LeastFloorTerm, s.LeastFloorIndex),
 	}
 }
 
+// FirmFloor returns as much of the floor as only an operator may give up.
+func (r Record) FirmFloor() EntryID { return cmp.Or(r.LeastFloor, r.Floor) }
+
 // Logged returns the form in which a record is logged.
-func (r Record) Logged(lastIndex uint64) *wire.VoterState {
+func (r Record) Logged(lastIndex uint64, format cluster.Format) *wire.VoterState {
+	var least EntryID
+	if format >= cluster.Format4 {
+		least = r.LeastFloor
+	}
 	return &wire.VoterState{
 		Term: r.Term, Vote: r.Vote, LastIndex: lastIndex, Known: r.Known,
 		Doubtful: r.Doubtful, Lost: r.Lost, FloorTerm: r.Floor.Term, FloorIndex: r.Floor.Index, Incarnations: []byte(r.Incarnations),
-		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index,
+		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: least.Term, LeastFloorIndex: least.Index,
 	}
 }

@@ -245,9 +245,12 @@ type VoterState struct {
 	// Only format 2 set it: the group has committed other entries in the place of some that this replica holds as committed.
 	Contradicted bool `protobuf:"varint,12,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
 	// Its disk is known to have lost something, and it has yet to end its doubt and reach its floor.
-	Lost          bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lost bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Since format 4. The lowest that a census may bring the floor. Zero says that it cannot come down.
+	LeastFloorTerm  uint64 `protobuf:"varint,14,opt,name=least_floor_term,json=leastFloorTerm,proto3" json:"least_floor_term,omitempty"`
+	LeastFloorIndex uint64 `protobuf:"varint,15,opt,name=least_floor_index,json=leastFloorIndex,proto3" json:"least_floor_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -369,6 +372,20 @@ func (x *VoterState) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *VoterState) GetLeastFloorTerm() uint64 {
+	if x != nil {
+		return x.LeastFloorTerm
+	}
+	return 0
+}
+
+func (x *VoterState) GetLeastFloorIndex() uint64 {
+	if x != nil {
+		return x.LeastFloorIndex
+	}
+	return 0
 }
 
 // Membership says who holds a group.
@@ -620,7 +637,7 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
-	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\xa4\x03\n" +
+	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\xfa\x03\n" +
 	"\n" +
 	"VoterState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -639,7 +656,9 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	" \x01(\x04R\rcommittedTerm\x12'\n" +
 	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\"\n" +
 	"\fcontradicted\x18\f \x01(\bR\fcontradicted\x12\x12\n" +
-	"\x04lost\x18\r \x01(\bR\x04lost\"\xae\x02\n" +
+	"\x04lost\x18\r \x01(\bR\x04lost\x12(\n" +
+	"\x10least_floor_term\x18\x0e \x01(\x04R\x0eleastFloorTerm\x12*\n" +
+	"\x11least_floor_index\x18\x0f \x01(\x04R\x0fleastFloorIndex\"\xae\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +

@@ -235,6 +235,16 @@ func (m *VoterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeastFloorIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastFloorIndex))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.LeastFloorTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastFloorTerm))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Lost {
 		i--
 		if m.Lost {
@@ -666,6 +676,12 @@ func (m *VoterState) SizeVT() (n int) {
 	}
 	if m.Lost {
 		n += 2
+	}
+	if m.LeastFloorTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastFloorTerm))
+	}
+	if m.LeastFloorIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastFloorIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1486,6 +1502,44 @@ func (m *VoterState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastFloorTerm", wireType)
+			}
+			m.LeastFloorTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastFloorTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastFloorIndex", wireType)
+			}
+			m.LeastFloorIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastFloorIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,8 @@ type storm struct {
 	// frail machines are the only ones whose disks lose synced data. They are a minority of any group,
 	// which is all that the promises cover.
 	frail []*machine
+	// lostDisk says that some fault has been aimed at one of those disks.
+	lostDisk atomic.Bool
 	// adrift is the machine whose clock goes wrong.
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
@@ -101,6 +103,7 @@ func (w *world) rage(rng *rand.Rand, faults []fault, length time.Duration, cues 
 	}
 	episodes.Wait()
 	w.logf("healed")
+	s.putOperatorOnCall()
 	return s.noTrueTime()
 }
 
@@ -326,6 +329,7 @@ func (e episode) failedWrite() {
 }
 
 func (e episode) victim() *machine {
+	e.lostDisk.Store(true)
 	return pick(e.Rand, e.frail...)
 }
 

@@ -25,7 +25,7 @@ func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
 		}
 	}
 	if len(lost) > 0 {
-		advice = append(advice, fmt.Sprintf("Most disks of some shards are empty or old, so their replicas on %s wait. Put the right disks back if you can. "+
+		advice = append(advice, fmt.Sprintf("Most disks of some shards are empty or old, or have rebooted beside one that is, so their replicas on %s wait. Put the right disks back if you can. "+
 			"Otherwise, to see what a recovery would give up, run: recant cluster recover", listOf(lost)))
 	}
 	if len(rebooted) > 0 {

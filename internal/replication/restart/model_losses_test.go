@@ -2,6 +2,7 @@ package restart
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -67,5 +68,84 @@ func TestDisksThatGoBackInTurnDoNotRefillFromALaggard(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// steadyModel returns a group whose voters all have the same log, and know it to be committed.
+func steadyModel(size int) (*model, []*modelNode) {
+	m := newModel(setup{size: size}, 0)
+	m.changes = false
+	all := m.nodes[:size:size]
+	m.serves(all...)
+	for _, n := range all {
+		m.start(n, n.diskWithCommit())
+	}
+	return m, all
+}
+
+func (n *modelNode) diskWithCommit() modelDisk {
+	disk := n.disk()
+	disk.Committed = n.LastCommitted()
+	return disk
+}
+
+func TestALostDiskAndOlderCopiesDoNotRefillFromLaggards(t *testing.T) {
+	for name, c := range map[string]struct{ copiedLate, laggardsReboot bool }{
+		"the copies are level with the laggards": {},
+		"the copies are ahead":                   {copiedLate: true},
+		"the copies are ahead, and all reboot":   {copiedLate: true, laggardsReboot: true},
+	} {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, ", of ", size), func(t *testing.T) {
+				m, all := steadyModel(size)
+				writers, laggards := slices.Clip(all[:size/2+1]), all[size/2+1:]
+				if c.copiedLate {
+					m.serves(writers...)
+				}
+				disks := []modelDisk{emptyModelDisk()}
+				for _, n := range writers[1:] {
+					disks = append(disks, n.diskWithCommit())
+				}
+				if !m.serves(writers...) {
+					t.Fatal("a majority commits nothing")
+				}
+				for i, n := range writers {
+					m.startInDoubt(n, disks[i])
+				}
+				for _, n := range laggards {
+					if c.laggardsReboot {
+						m.startInDoubt(n, n.disk())
+					}
+				}
+				if m.serves(all...) || m.violation != "" {
+					t.Fatalf("the group goes on: %s", m.violation)
+				}
+			})
+		}
+	}
+}
+
+func TestAPowerCutWithALostDiskNeedsNoOperatorIfNobodyLagged(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		m, all := steadyModel(size)
+		m.serves(all...)
+		m.propose() // which only the leader has
+		m.inFlight = nil
+		lost := slices.IndexFunc(all, (*modelNode).Leaderless)
+		for _, n := range all {
+			m.startInDoubt(n, n.diskWithCommit())
+		}
+		if m.startInDoubt(all[lost], emptyModelDisk()); !m.serves(all...) || m.violation != "" {
+			t.Errorf("the group of %d should go on: %s", size, m.violation)
+		}
+	}
+}
+
+func TestARebootedNodeThatHeardFromADiskBeforeItsLossNeedsNoOperator(t *testing.T) {
+	m, all := steadyModel(3)
+	m.startInDoubt(all[1], all[1].disk())
+	m.talk(all[0], all[1])
+	if m.startInDoubt(all[0], emptyModelDisk()); !m.serves(all...) || m.violation != "" {
+		t.Errorf("the group should go on: %s", m.violation)
 	}
 }

@@ -47,6 +47,10 @@ type poll struct {
 	allEmpty bool
 	// said has the answer of each node that has given one, and this one's own.
 	said map[cluster.NodeID]*wire.Standing
+	// heardWhole has the nodes that have answered with a log or a floor that has all that they had acknowledged.
+	heardWhole map[cluster.NodeID]bool
+	// awaited has the nodes whose disks were lost while most were.
+	awaited map[cluster.NodeID]bool
 	// justMade says that this is the first start of a cluster that was created a moment ago.
 	justMade bool
 	// Until patientUntil, a tick, a newer layout may yet come.
@@ -81,13 +85,14 @@ func (m *Machine) count(id cluster.NodeID, s *wire.Standing) {
 		p.firm = LaterOf(p.firm, endIn(s))
 	}
 	p.tally.requireOf(s.Pending...)
+	p.noteDisk(id)
 }
 
 func (m *Machine) beginPoll() {
 	c := m.config
 	known, _ := m.Incarnations.Merge(Incarnations(m.Known.GetBirth().GetIncarnations())) // an heir's go on from its parent's
 	m.Incarnations = known.With(c.Self, known.Of(c.Self).next(c.Random()))
-	m.poll, m.census = &poll{nonce: c.Random() | 1, term: m.Term, patientUntil: m.ticks + c.Patience}, nil
+	m.poll, m.census = &poll{nonce: c.Random() | 1, term: m.Term, patientUntil: m.ticks + c.Patience, awaited: map[cluster.NodeID]bool{}}, nil
 	if c.JustMade && known.Of(c.Self) == 0 && m.Known.GetVersion() == 1 && m.Known.Birth == nil {
 		m.poll.justMade, m.poll.patientUntil = true, 0
 	}
@@ -97,7 +102,7 @@ func (m *Machine) beginPoll() {
 func (m *Machine) restartPoll() {
 	p, self := m.poll, m.config.Self
 	p.tally, p.end, p.firm = newTally(self), m.bestEnd(), EntryID{}
-	p.said, p.allEmpty = map[cluster.NodeID]*wire.Standing{}, false
+	p.said, p.heardWhole, p.allEmpty = map[cluster.NodeID]*wire.Standing{}, map[cluster.NodeID]bool{}, false
 	if m.Known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		p.tally.require(m.config.Cluster.Placement().Wanted)
 	}
@@ -181,7 +186,7 @@ func (m *Machine) takePollAnswer(from cluster.NodeID, a *wire.Standing, current 
 func (m *Machine) wants(from cluster.NodeID, a *wire.Standing) bool {
 	p := m.poll
 	wasDoubtful, answered := p.tally.answers[from]
-	return slices.Contains(p.tally.voters(), from) && (!answered || wasDoubtful && !a.Doubtful || p.mostlyLost())
+	return slices.Contains(p.tally.voters(), from) && (!answered || wasDoubtful && !a.Doubtful || p.mostlyLost() || m.mayHideLoss())
 }
 
 // settle ends the doubt if it can.
@@ -198,7 +203,7 @@ func (m *Machine) settle() {
 	case p.end.Index == 0: // a new cluster's logs start at 1, so this is not a new cluster
 		p.allEmpty = true
 		clear(p.tally.answers) // it asks again until a disk is put back
-	case !m.Known.IsVoter(self), m.mayBeFormer():
+	case !m.Known.IsVoter(self), m.mayBeFormer(), m.mayHideLoss():
 	case p.leader != 0 && p.leaderTerm == p.term:
 		m.Term, m.Vote = p.term, uint64(p.leader)
 		m.endDoubt(p.end, p.firm, lost)

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
@@ -16,7 +18,7 @@ type ReadSet string
 func ReadSetOf(records ...Record) ReadSet {
 	messages := make([]*recantpb.Record, len(records))
 	for i, record := range records {
-		messages[i] = &recantpb.Record{Key: record.Key, Version: uint64(record.Version)}
+		messages[i] = &recantpb.Record{Key: record.Key, Version: uint64(record.Version), Value: record.Value, Partial: record.Partial}
 	}
 	return ReadSet(readset.OfRecords(messages))
 }
@@ -26,7 +28,8 @@ func (s Snapshot) ReadSet() ReadSet {
 	if s.Range == nil {
 		return ReadSetOf(s.Records...)
 	}
-	return ReadSet(readset.OfScan(s.Range.proto()))
+	inPart := s.Range.Field == "" && slices.ContainsFunc(s.Records, func(r Record) bool { return r.Partial })
+	return ReadSet(readset.OfPage(s.Range.proto(), inPart))
 }
 
 // ScanRange is a declared scan. It reads, for each key in its range, the version that was current

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -38,11 +39,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		}
 		s.admitReads(ctx, &b)
 		s.examineWrites(ctx, c, &b)
-		for i, w := range b.writes {
-			if w.GetIfPrevious() {
-				b.refuseIf(i, b.checkPrevious(i))
-			}
-		}
+		b.keepOrder()
 		results := s.deps.Records.Write(ctx, by, b.writes)
 		for i, failure := range b.refused {
 			results[i] = &recantpb.WriteResult{Error: failure}
@@ -56,6 +53,8 @@ type batch struct {
 	// Invariant: writes[i] is nil if refused[i] is set, so the others keep their positions.
 	writes  []*recantpb.Write
 	refused map[int]*recantpb.Error
+	// putOff has each key's first item that was refused only for now.
+	putOff map[string]int
 	// refusalBytes counts in the caller's share, as a small request can earn a large reply.
 	refusalBytes int64
 }
@@ -68,16 +67,35 @@ func (b *batch) refuseIf(i int, err error) {
 		return
 	}
 	if b.refused == nil {
-		b.refused = map[int]*recantpb.Error{}
+		b.refused, b.putOff = map[int]*recantpb.Error{}, map[string]int{}
 	}
+	key := b.writes[i].GetKey()
 	b.writes[i], b.refused[i] = nil, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
 	b.refusalBytes += bytesPerRefusal + int64(len(b.refused[i].Message))
+	if first, earlier := b.putOff[key]; mayPass(b.refused[i]) && (!earlier || i < first) {
+		b.putOff[key] = i
+	}
+}
+
+func mayPass(refusal *recantpb.Error) bool {
+	return refusal.GetCode() == recantpb.Code_CODE_UNAVAILABLE || refusal.GetCode() == recantpb.Code_CODE_OVERLOADED
+}
+
+// keepOrder refuses the items that depend on a refused one, and those that would overtake one when the batch is sent again.
+func (b *batch) keepOrder() {
+	for i, w := range b.writes {
+		if first, putOff := b.putOff[w.GetKey()]; w != nil && putOff && first < i {
+			b.refuseIf(i, b.refused[first])
+		} else if w.GetIfPrevious() {
+			b.refuseIf(i, b.checkPrevious(i))
+		}
+	}
 }
 
 // checkPrevious is for a write with if_previous.
 func (b *batch) checkPrevious(i int) error {
 	switch refusal := b.refused[i-1]; {
-	case refusal.GetCode() == recantpb.Code_CODE_UNAVAILABLE: // both may succeed next time
+	case mayPass(refusal): // both may succeed next time
 		return refusal
 	case refusal != nil:
 		return records.ErrPreviousFailed
@@ -95,6 +113,12 @@ func checkBatch(writes []*recantpb.Write) error {
 
 // prepare checks a write, expands its read sets, names its actor and compacts its value.
 func (c Caller) prepare(w *recantpb.Write) error {
+	onPart := readset.CheckPuts(w)
+	return cmp.Or(c.prepareMember(w), onPart)
+}
+
+// prepareMember is prepare, less what a transaction checks of all its writes together.
+func (c Caller) prepareMember(w *recantpb.Write) error {
 	if w == nil {
 		return recantpb.Invalidf("the write is malformed")
 	}

@@ -33,7 +33,7 @@ const maxRefs = recantpb.MaxReads + 1
 
 var (
 	encoding     = base64.RawURLEncoding.Strict()
-	maxTextBytes = encoding.EncodedLen(headerBytes + maxRefs*(protowire.SizeBytes(recantpb.MaxKeyBytes)+protowire.SizeFixed64()))
+	maxTextBytes = encoding.EncodedLen(headerBytes + maxRefs*(protowire.SizeBytes(recantpb.MaxKeyBytes)+1+protowire.SizeFixed64()))
 
 	errDamaged = recantpb.Invalidf("a read set is damaged; send the read_set of a reply back unchanged")
 	errTooMany = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
@@ -41,7 +41,7 @@ var (
 )
 
 // OfRecords returns the set for some records. A key that has never existed adds nothing to it, nor
-// does one that could not be read.
+// does one that could not be read. A record that came with only some fields is marked as a part.
 func OfRecords(records []*recantpb.Record) string {
 	var seen map[ref]bool // only where repeats could make the difference
 	if len(records) > maxRefs {
@@ -58,15 +58,18 @@ func OfRecords(records []*recantpb.Record) string {
 				return finish(begin(kindTooMany))
 			}
 		}
-		b = protowire.AppendFixed64(protowire.AppendString(b, r.Key), r.Version)
+		b = protowire.AppendFixed64(appendMarked(b, r.Key, r.Partial && len(r.Value) > 0), r.Version)
 	}
 	return finish(b)
 }
 
 // OfScan returns the set for a range of keys, or a lookup.
-func OfScan(scan *recantpb.ScanRange) string {
-	b := begin(kindScan)
-	for _, text := range [...]string{scan.Prefix, scan.After, scan.Through} {
+func OfScan(scan *recantpb.ScanRange) string { return OfPage(scan, false) }
+
+// OfPage is OfScan for records that may have come with only some fields.
+func OfPage(scan *recantpb.ScanRange, inPart bool) string {
+	b := appendMarked(begin(kindScan), scan.Prefix, inPart)
+	for _, text := range [...]string{scan.After, scan.Through} {
 		b = protowire.AppendString(b, text)
 	}
 	if b = protowire.AppendFixed64(b, scan.AsOf); scan.Field != "" {
@@ -76,6 +79,16 @@ func OfScan(scan *recantpb.ScanRange) string {
 		}
 	}
 	return finish(b)
+}
+
+// appendMarked appends a key or a prefix. To mark it, it spells its length with one byte more than
+// that needs. Every release reads this as the same length, so a marked set is good with those that know no marks.
+func appendMarked(b []byte, text string, marked bool) []byte {
+	if b = protowire.AppendVarint(b, uint64(len(text))); marked {
+		b[len(b)-1] |= 0x80
+		b = append(b, 0)
+	}
+	return append(b, text...)
 }
 
 func begin(kind byte) []byte { return append(make([]byte, checksumBytes, 64), kind) }
@@ -89,6 +102,8 @@ func finish(b []byte) string {
 type Set struct {
 	Refs []*recantpb.Ref
 	Scan *recantpb.ScanRange
+	// InPart has the keys of those Refs, or the prefix of the Scan, whose records came with only some fields.
+	InPart map[string]bool
 }
 
 // Decode reverses OfRecords and OfScan. It checks only the form.
@@ -105,10 +120,10 @@ func Decode(text string) (Set, error) {
 	switch kind := b[checksumBytes]; kind {
 	case kindRefs:
 		for len(f.rest) > 0 && len(set.Refs) < maxRefs {
-			set.Refs = append(set.Refs, &recantpb.Ref{Key: f.text(), Version: f.version()})
+			set.Refs = append(set.Refs, &recantpb.Ref{Key: f.marked(), Version: f.version()})
 		}
 	case kindScan, kindLookup:
-		set.Scan = &recantpb.ScanRange{Prefix: f.text(), After: f.text(), Through: f.text(), AsOf: f.version()}
+		set.Scan = &recantpb.ScanRange{Prefix: f.marked(), After: f.text(), Through: f.text(), AsOf: f.version()}
 		if s := set.Scan; kind == kindLookup {
 			s.Field, s.Equals, s.From, s.To = f.text(), []byte(f.text()), []byte(f.text()), []byte(f.text())
 		}
@@ -120,6 +135,7 @@ func Decode(text string) (Set, error) {
 	if f.failed || len(f.rest) > 0 {
 		return Set{}, errDamaged
 	}
+	set.InPart = f.marks
 	return set, nil
 }
 
@@ -127,11 +143,25 @@ func Decode(text string) (Set, error) {
 type fields struct {
 	rest   []byte
 	failed bool
+	marks  map[string]bool // the texts that had one
 }
 
 func (f *fields) text() string {
 	text, size := protowire.ConsumeString(f.rest)
 	f.skip(size)
+	return text
+}
+
+// marked reverses appendMarked.
+func (f *fields) marked() string {
+	before := len(f.rest)
+	text := f.text()
+	if before-len(f.rest) > protowire.SizeBytes(len(text)) {
+		if f.marks == nil {
+			f.marks = map[string]bool{}
+		}
+		f.marks[text] = true
+	}
 	return text
 }
 

@@ -22,14 +22,17 @@ func readSetFileFlag(cmd *cobra.Command) (save func(client.ReadSet) error) {
 }
 
 // scanned is the range of keys that a scan's pages have covered so far.
-type scanned struct{ whole *recantpb.ScanRange }
+type scanned struct {
+	whole  *recantpb.ScanRange
+	inPart bool
+}
 
 // add takes the read set of the next page.
 func (s *scanned) add(page string) {
 	switch set, _ := readset.Decode(page); {
 	case set.Scan == nil: // the page failed, or its node is not yet upgraded
 	case s.whole == nil:
-		s.whole = set.Scan
+		s.whole, s.inPart = set.Scan, set.InPart != nil
 	default:
 		s.whole.To, s.whole.Through = set.Scan.To, set.Scan.Through
 	}
@@ -39,5 +42,5 @@ func (s *scanned) readSet() string {
 	if s.whole == nil {
 		return ""
 	}
-	return readset.OfScan(s.whole)
+	return readset.OfPage(s.whole, s.inPart)
 }

@@ -1,0 +1,76 @@
+package readset
+
+import (
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// CheckPuts refuses a put on a version of a record which, by all that some writes declare together, was read only in part.
+// It is for read sets that have yet to be expanded, and leaves a damaged one to Expand.
+func CheckPuts(writes ...*recantpb.Write) error {
+	if !slices.ContainsFunc(writes, replaces) || !slices.ContainsFunc(writes, func(w *recantpb.Write) bool { return len(w.GetReadSets()) > 0 }) {
+		return nil
+	}
+	read := extents{}
+	for _, w := range writes {
+		if replaces(w) {
+			read[w.Key] = unread
+		}
+	}
+	for _, w := range writes {
+		read.note(Set{Refs: w.GetReads()})
+		for _, scan := range w.GetScans() {
+			read.note(Set{Scan: scan})
+		}
+		for _, text := range w.GetReadSets() {
+			set, _ := Decode(text)
+			read.note(set)
+		}
+	}
+	for _, w := range writes {
+		if read[w.GetKey()] == readInPart {
+			return recantpb.Errorf(recantpb.Code_CODE_INVALID,
+				"only a part of %.100q was read, so a put would drop the rest; patch it, or read it whole and send that read set too", w.Key)
+		}
+	}
+	return nil
+}
+
+func replaces(w *recantpb.Write) bool { return w.GetOp() == recantpb.Op_OP_PUT && w.IfVersion != 0 }
+
+type extent int
+
+const (
+	unread extent = iota
+	readInPart
+	readWhole
+)
+
+// extents has the most that was read of some keys.
+type extents map[string]extent
+
+func (e extents) note(set Set) {
+	raise := func(key, markedAs string) {
+		if set.InPart[markedAs] {
+			e[key] = max(e[key], readInPart)
+		} else {
+			e[key] = readWhole
+		}
+	}
+	for _, ref := range set.Refs {
+		if _, wanted := e[ref.GetKey()]; wanted {
+			raise(ref.GetKey(), ref.GetKey())
+		}
+	}
+	if set.Scan == nil {
+		return
+	}
+	scan := change.ScanOf(set.Scan)
+	for key := range e {
+		if scan.Place(key) == 0 {
+			raise(key, scan.Prefix)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -53,7 +54,8 @@ func (c *Client) CommitEach(ctx context.Context, transactions []Transaction) []C
 		t, it := &transactions[i], &b.items[i]
 		it.transaction, it.message.Key, it.bytes, it.keyed = m, m.LeastKey(), m.SizeVT(), t.IdempotencyKey != ""
 		all[i], count = i, count+it.count()
-		b.alone = b.alone || c.mayDeclareFuture(t.Writes) || c.mayDeclareFuture([]Write{t.declared()})
+		b.alone = b.alone || c.mayDeclareFuture(t.Writes) || c.mayDeclareFuture([]Write{t.declared()}) ||
+			t.Resolves != "" || slices.ContainsFunc(t.Writes, resolves) || c.routes.Load().spansGroups(m)
 	}
 	b.lane = laneFor(count)
 	b.applyWave(ctx, all)

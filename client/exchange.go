@@ -52,6 +52,20 @@ func (s *splitter) add(index int, key string) *part {
 	return p
 }
 
+// addItem is add for a write or a transaction.
+func (s *splitter) addItem(index int, it *item) *part {
+	if it.transaction != nil {
+		if lost := s.routes.otherGroupOf(it.transaction, func(group *ring) bool { return group.leaderless }); lost != nil {
+			to := s.client.destinationOf(s.routes.groupOf(it.message.Key))
+			to.awaited = lost
+			p := s.partFor(to)
+			p.index = append(p.index, index)
+			return p
+		}
+	}
+	return s.add(index, it.message.Key)
+}
+
 func (s *splitter) partFor(to destination) *part {
 	for _, p := range s.parts {
 		if p.destination == to {
@@ -70,7 +84,7 @@ func exchange(ctx context.Context, which lane, finalFrom time.Time, parts []*par
 	for _, p := range parts {
 		p.done, p.finalFrom = done, finalFrom
 		var stalled int32
-		if p.detour != nil && p.detour.leaderless {
+		if p.awaited != nil || p.detour != nil && p.detour.leaderless {
 			stalled = p.node.stalled[which].Add(1)
 			defer p.node.stalled[which].Add(-1)
 		}

@@ -97,12 +97,30 @@ func (r *routes) groupOf(key string) *ring {
 	return r.byShard[r.partitions.ShardOf(key, uint32(len(r.byShard)))]
 }
 
+// spansGroups reports whether a transaction needs several groups. The node that gets it may then be sound, and still have to wait.
+func (r *routes) spansGroups(t *recantpb.TransactRequest) bool {
+	return r.otherGroupOf(t, func(*ring) bool { return true }) != nil
+}
+
+// otherGroupOf returns a wanted group that a transaction needs, besides the one that it is sent to, or nil.
+func (r *routes) otherGroupOf(t *recantpb.TransactRequest, wanted func(*ring) bool) *ring {
+	home := r.groupOf(t.LeastKey())
+	for key := range t.Keys() {
+		if group := r.groupOf(key); group != home && wanted(group) {
+			return group
+		}
+	}
+	return nil
+}
+
 // destination is where a key's calls go now.
 type destination struct {
 	node *node
 	// detour is set if the node is not known to be a working leader of the key's group. Such a call
 	// may wait for an election, so it shares its request with no other group's.
 	detour *ring
+	// awaited is another group that a transaction needs, if that has no leader.
+	awaited *ring
 }
 
 func (c *Client) destinationOf(group *ring) destination {

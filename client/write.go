@@ -190,16 +190,19 @@ type batch struct {
 	held []int
 	// chained says that each item is built on the one before it.
 	chained bool
-	// alone says that it must share no request: other clients wait for it, or its refusal could spread.
+	// alone says that it must share no request: other clients wait for it, it may wait for another group, or its refusal could spread.
 	alone bool
 }
 
 func (c *Client) newBatch(which lane, writes []Write, actor string) batch {
 	return batch{
 		client: c, lane: which, items: itemsOf(writes, actor), results: make([]Result, len(writes)), retry: c.newRetrier(),
-		alone: c.mayDeclareFuture(writes),
+		alone: c.mayDeclareFuture(writes) || slices.ContainsFunc(writes, resolves),
 	}
 }
+
+// resolves reports whether a write waits for a rollback's trace, and so for every shard.
+func resolves(w Write) bool { return w.Resolves != "" }
 
 func (b *batch) applyWave(ctx context.Context, wave []int) {
 	for len(wave) > 0 {
@@ -297,7 +300,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 		if b.chained && i > 0 {
 			it.message.IfVersion = uint64(b.results[i-1].Version) // zero if that one is sent with it
 		}
-		p := split.add(i, it.message.Key)
+		p := split.addItem(i, it)
 		if it.transaction != nil {
 			p.transactions, p.moreItems = append(p.transactions, it.transaction), p.moreItems+it.count()-1
 		} else {
@@ -333,7 +336,9 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 			}
 			again = append(again, i)
 			b.retry.note(it.last)
-			b.client.blame(ctx, it.message.Key, a.part.node, it.last)
+			if a.part.awaited == nil { // or else the fault is that group's
+				b.client.blame(ctx, it.message.Key, a.part.node, it.last)
+			}
 		}
 	})
 	return again

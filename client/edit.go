@@ -59,10 +59,12 @@ type Editor struct {
 	read     view
 	outrunOn string // a key that someone else changed between our read and our save
 	saves    saves
-	// turn is how long a turn it asks for. began is when it started, or got one.
+	// turn is how long a turn it asks for. The time since began is its own work, and no wait for a turn.
 	turn                  time.Duration
 	began                 time.Time
 	tookTurn, savedInTurn bool
+	plainTurns            []string // the keys at which it has waited for one
+	gaveUpTurnAt          string
 	offer                 *recantpb.Record // came with the turn, and is not yet known to have been real
 }
 
@@ -98,9 +100,9 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	}
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
-	version, err := e.send(Write{
-		Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, ReadSets: e.read.sets, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves,
-	})
+	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves}
+	w.ReadSets = slices.Concat(e.read.sets, e.read.wholeReadOf(w))
+	version, err := e.send(w)
 	if err == nil {
 		e.read.keys[key] = keyState{version: version, exists: op != OpDelete, saved: true}
 	}

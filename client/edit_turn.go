@@ -99,11 +99,12 @@ func (e *Editor) readWithOffer(keys []string) ([]Record, error) {
 // takePlainTurn waits for a turn at key, unless that is empty. Such a turn lasts whatever the run reads, as it comes with
 // nothing that must be proved. If it cannot be had, the run races.
 func (e *Editor) takePlainTurn(key string) {
-	if key == "" {
+	if key == "" || slices.Contains(e.plainTurns, key) {
 		return
 	}
-	_, err := e.client.getOne(e.ctx, purpose{alone: true, turn: max(e.turn, time.Millisecond)}, key)
-	e.tookTurn, e.began = err == nil, time.Now()
+	asked := time.Now()
+	_, err := e.client.getOne(e.ctx, purpose{alone: true, turn: max(e.turn, e.client.busy.turnAt(key), time.Millisecond)}, key)
+	e.tookTurn, e.began, e.plainTurns = err == nil, e.began.Add(time.Since(asked)), append(e.plainTurns, key)
 }
 
 // proveOffer ends the run's turn, if it has one, and returns nil once the record that came with it is known to have been real.
@@ -114,7 +115,7 @@ func (e *Editor) proveOffer() error {
 	_, err := e.client.getOne(e.ctx, purpose{declinedTurn: e.offer.Turn, alone: true}, e.offer.Key)
 	if err == nil {
 		e.client.busy.remove(e.offer.Key) // or edits that only read it would queue too
-		e.offer = nil
+		e.offer, e.gaveUpTurnAt = nil, e.offer.Key
 	} else if raced(err) {
 		e.outrunOn = e.offer.Key
 	}
@@ -124,10 +125,7 @@ func (e *Editor) proveOffer() error {
 // send makes a save, with the run's turn if it builds on the record that came with that.
 func (e *Editor) send(w Write) (Version, error) {
 	if e.offer == nil || e.offer.Key != w.Key || Version(e.offer.Version) != w.IfVersion {
-		if err := e.proveOffer(); err != nil {
-			return 0, err
-		}
-		return e.client.writeOne(e.ctx, w.Op, w)
+		return e.sendPlain(w)
 	}
 	w.Actor, e.savedInTurn = actorOf(e.ctx), true
 	needed := time.Since(e.began)
@@ -137,4 +135,16 @@ func (e *Editor) send(w Write) (Version, error) {
 		e.offer = nil
 	}
 	return result.Version, result.Err
+}
+
+// sendPlain makes a save that has no offer to build on. However the run read a busy record, it does not save during another's turn.
+// After a first save it no longer waits, as it could not run again.
+func (e *Editor) sendPlain(w Write) (Version, error) {
+	if err := e.proveOffer(); err != nil {
+		return 0, err
+	}
+	if (e.client.busy.has(w.Key) || w.Key == e.gaveUpTurnAt) && !e.saves.any() {
+		e.takePlainTurn(w.Key)
+	}
+	return e.client.writeOne(e.ctx, w.Op, w)
 }

@@ -21,22 +21,23 @@ func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, e
 	if err := refuseContextKey(ctx, "Transact"); err != nil {
 		return Committed{}, err
 	}
-	retry, turn, lostOn := c.newRetrier(), time.Duration(0), ""
+	retry, turn, losses := c.newRetrier(), time.Duration(0), map[string]int{}
+	var turnsFirst []string
 	for {
 		tx := &Tx{
-			reader: &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newView(), tookTurn: true},
+			reader: &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newView()},
 			seen:   map[string]Record{}, saved: map[string][]byte{},
 		}
-		tx.takeTurn(lostOn)
+		for _, key := range turnsFirst {
+			tx.reader.takePlainTurn(key)
+		}
 		err := fn(tx)
 		result, err := tx.finish(err)
 		if tx.outrunOn == "" || !retry.wait(ctx) {
 			return result, err
 		}
-		turn, lostOn = max(turn, 2*time.Since(tx.reader.began)), tx.turnKey()
-		if lostOn != "" {
-			c.busy.add(lostOn)
-		}
+		losses[tx.outrunOn]++
+		turn, turnsFirst = max(turn, 2*time.Since(tx.reader.began)), tx.nextTurns(losses)
 	}
 }
 
@@ -47,7 +48,7 @@ type Tx struct {
 	// Resolves is as in [Transaction].
 	Resolves string
 
-	// reader notes the reads. It takes no turn by itself, as those come with records that may never commit.
+	// reader notes the reads. It takes only plain turns, as the others come with records that may never commit.
 	reader *Editor
 	// seen has the first read of each record at present, and saved the value that the run has since given it, or nil for none.
 	seen   map[string]Record
@@ -57,23 +58,7 @@ type Tx struct {
 	peeks []Record
 	ended bool
 
-	turnAt, outrunOn string
-}
-
-// takeTurn waits for a turn at a key, unless the run has had one. Its commit ends the turn, if it saves that key.
-func (tx *Tx) takeTurn(key string) {
-	if tx.turnAt == "" && key != "" {
-		tx.reader.takePlainTurn(key)
-		tx.turnAt, tx.reader.tookTurn = key, true
-	}
-}
-
-// turnKey returns where the next run is to wait for a turn.
-func (tx *Tx) turnKey() string {
-	if _, saves := tx.saved[tx.outrunOn]; !saves {
-		return ""
-	}
-	return tx.outrunOn
+	outrunOn string
 }
 
 // finish commits the run or, if it has failed or saved nothing, sees whether what it read still holds.
@@ -87,11 +72,7 @@ func (tx *Tx) finish(failure error) (result Committed, err error) {
 	} else {
 		err = tx.confirm(failure)
 	}
-	if _, saves := tx.saved[tx.turnAt]; saves && err == nil {
-		tx.reader.client.busy.add(tx.turnAt)
-	} else if tx.turnAt != "" && !raced(err) {
-		tx.reader.client.busy.remove(tx.turnAt) // or runs that only read it would queue too
-	}
+	tx.noteTurns(err)
 	return result, err
 }
 
@@ -120,7 +101,11 @@ func (tx *Tx) commit() (Committed, error) {
 			t.Checks = append(t.Checks, Ref{key, read.keys[key].version})
 		}
 	}
+	for i, w := range t.Writes {
+		t.Writes[i].ReadSets = read.wholeReadOf(w)
+	}
 	t.Reads = slices.DeleteFunc(slices.Clone(read.refs), func(r Ref) bool { return read.keys[r.Key].version == r.Version })
+	tx.takeTurns(maps.Keys(tx.saved)) // a list takes none
 	result, err := tx.reader.client.Commit(tx.reader.ctx, t)
 	if !raced(err) {
 		return result, err
@@ -168,9 +153,7 @@ func (tx *Tx) GetMany(keys []string) ([]Record, error) {
 // load is GetMany for records that the function is not shown.
 func (tx *Tx) load(keys ...string) ([]Record, error) {
 	if unseen := slices.DeleteFunc(slices.Clone(keys), tx.has); len(unseen) > 0 {
-		if i := slices.IndexFunc(unseen, tx.reader.client.busy.has); i >= 0 && len(tx.seen) == 0 {
-			tx.takeTurn(unseen[i])
-		}
+		tx.takeTurns(slices.Values(unseen))
 		found, err := tx.reader.client.GetMany(tx.reader.ctx, unseen)
 		if err != nil {
 			return nil, err

@@ -102,6 +102,14 @@ func (v *view) onlyInPart(key string) bool {
 	return found && !whole
 }
 
+// wholeReadOf returns what a put must declare so that no node takes it to be built on a part, which a declared set may be.
+func (v *view) wholeReadOf(w Write) []ReadSet {
+	if w.Op != OpPut || w.IfVersion == 0 || len(v.sets) == 0 {
+		return nil
+	}
+	return []ReadSet{ReadSetOf(Record{Key: w.Key, Version: w.IfVersion})}
+}
+
 // baseOf returns the version that a save of key must find, and whether the run has read that.
 func (v *view) baseOf(key string) (base Version, known bool) {
 	if k, noted := v.keys[key]; noted {

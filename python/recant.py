@@ -26,6 +26,7 @@ import time
 import urllib.parse
 import uuid
 import warnings
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from decimal import Context, Decimal, InvalidOperation
@@ -59,6 +60,8 @@ _MOST_OBSERVED = 1024
 _VERSION = re.compile("[0-9a-f]{16}")
 # How long after a lost race, or a save in turn, edits take turns at a key; and the shortest turn that they ask for.
 _BUSY_S, _LEAST_TURN_S = 2, 0.05
+# A transaction takes a turn at a record that it only reads after losing so many races for it. Its editors wait for all of that turn.
+_LOSSES_BEFORE_HOLDING = 3
 # The caller's own context may turn a number that does not fit into NaN.
 _EXACT = Context(traps=[InvalidOperation])
 
@@ -649,8 +652,7 @@ class Client:
         while True:
             editor = Editor(self, run, reason, turn_s, resolves)
             if turn_first_at is not None:
-                with contextlib.suppress(Error):  # then the run races
-                    editor._take_turn(turn_first_at)
+                editor._await_turns([turn_first_at])
             try:
                 return function(editor)
             except Exception as error:
@@ -666,7 +668,7 @@ class Client:
                                                    f"and the edit then failed: {error!r}") from error
                 if not outrun or not retry.wait():
                     raise
-                if editor._outrun == lost_on and editor._turn_at != lost_on:  # its way of reading takes no turn there
+                if editor._outrun == lost_on:  # its way of reading may take no turn there
                     turn_first_at = lost_on
                 lost_on = editor._outrun
                 self._note_busy(lost_on)
@@ -684,16 +686,19 @@ class Client:
         is called again, even if it raised an exception.
         """
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
+        losses: Counter[str] = Counter()
+        turns_first: list[str] = []
         while True:
             transaction = Transaction(self, run, reason, turn_s, resolves)
+            transaction._reader._await_turns(turns_first)
             try:
                 return transaction._run(function)
             except Exception:
                 turn_s = max(turn_s, 2 * (time.monotonic() - transaction._reader._began))
                 if transaction._outrun is None or not retry.wait():
                     raise
-                if transaction._outrun in transaction._saved:
-                    self._note_busy(transaction._outrun)
+                losses[transaction._outrun] += 1
+                turns_first = transaction._next_turns(losses)
 
     def conflicts(self, rollback: str, *, state: str | None = None, prefix: str | None = None, values: bool = False) -> Iterator[dict]:
         """Iterate over a rollback's conflicts, in key order. Settle one with a write that has resolves and, as if_version, its current_version."""
@@ -965,6 +970,7 @@ class _View:
         self.reads: dict[tuple[str, str], None] = {}  # a set that keeps its order
         self.scans: list[dict] = []
         self.read_sets: list[str] = []
+        self.has_outside_reads = False
         # These come from reads of the present. A save on a read of the past could fail however often the function ran.
         self.keys: dict[str, _KeyState] = {}
         self.whole: dict[str, bool] = {}  # whether it has seen all of some value of each record that it found
@@ -1005,6 +1011,11 @@ class _View:
             scan["as_of"] in self.moments and (key, scan["as_of"]) not in self._listed
             and _in_range(key, scan["prefix"], scan["after"], scan["through"]) for scan in self.scans)
 
+    def whole_read(self, op: str, key: str) -> list[dict]:
+        """Return what a put must declare so that no node takes it to be built on a part, which a declared set may be."""
+        version = self.state(key).version
+        return [{"key": key, "version": version}] if op == "put" and version and self.has_outside_reads else []
+
     def has_two_states(self, key: str) -> bool:
         state = self.state(key)
         return state.contradicted or state.exists and not state.saved and self._passed_over(key)
@@ -1021,8 +1032,9 @@ class Editor:
         self._client, self._labels = client, {"run": run, "reason": reason}
         if resolves is not None:
             self._labels["resolves"] = resolves
-        # A run takes one turn at most, so that no two wait for each other. _began is when it started, or got that.
-        self._turn_s, self._turn_at, self._began = turn_s, None, time.monotonic()
+        # The time since _began is the run's own work, and no wait for a turn.
+        self._turn_s, self._began = turn_s, time.monotonic()
+        self._turns: set[str] = set()  # the keys at which it has waited for one
         self._view = _View()
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
@@ -1035,7 +1047,7 @@ class Editor:
         """
         present = not as_of or as_of in self._view.moments
         try:
-            record = self._client.get(key, as_of=as_of, fields=fields) if as_of or not self._needs_turn(key) else self._take_turn(key, _names(fields))
+            record = self._client.get(key, as_of=as_of, fields=fields) if as_of or not self._reads_in_turn(key) else self._take_turn(key, _names(fields))
         except Error as error:
             if error.code == "not_found":
                 self._view.add_record(_absent(key, error.version), present)
@@ -1091,7 +1103,7 @@ class Editor:
         for page in self._client._pages(self._client.query_page, index, **options):
             if not options.get("as_of"):
                 self._view.moments.add(page.as_of)
-            self.declare(page.read_set)
+            self._view.read_sets.append(page.read_set)
             yield from filter(None, (show(row, page.as_of) for row in page))
 
     def _showing(self, as_of: str | None, fields: list[str] | None, holds: Callable[[Record], bool]) -> _Show:
@@ -1114,6 +1126,7 @@ class Editor:
     def declare(self, *read_sets: str) -> None:
         """Add reads that were made outside the edit, as in an earlier request, to its later saves."""
         self._view.read_sets.extend(read_sets)
+        self._view.has_outside_reads = True
 
     def put(self, key: str, value: Any) -> str:
         """Replace a record that the edit has read whole, or create one."""
@@ -1130,15 +1143,25 @@ class Editor:
         return self._save("delete", key)
 
     def _needs_turn(self, key: str) -> bool:
-        first = self._turn_at is None and not self._applied and key not in self._view.keys
-        return first and self._client._busy.get(key, 0) > time.monotonic()
+        """After a save it waits for none, as it could not run again."""
+        return key not in self._turns and not self._applied and self._client._busy.get(key, 0) > time.monotonic()
+
+    def _reads_in_turn(self, key: str) -> bool:
+        return self._needs_turn(key) and not self._turns and key not in self._view.keys
 
     def _take_turn(self, key: str, fields: list[str] | None = None) -> Record:
-        self._turn_at = key
+        self._turns.add(key)
+        asked = time.monotonic()
         try:
             return self._client._get_in_turn(key, self._turn_s, fields)
         finally:
-            self._began = time.monotonic()
+            self._began += time.monotonic() - asked
+
+    def _await_turns(self, keys: Iterable[str]) -> None:
+        """Take them in order, so that no two runs that begin with this wait for each other."""
+        for key in sorted(set(keys)):
+            with contextlib.suppress(Error):  # then the run races
+                self._take_turn(key)
 
     def _save(self, op: str, key: str, **content: Any) -> str:
         view = self._view
@@ -1151,9 +1174,10 @@ class Editor:
             raise _changed(key, "between two of the function's reads")
         if op != "put" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
-        reads = [{"key": k, "version": v} for k, v in view.reads if (k, v) != (key, base)]
+        reads = [{"key": k, "version": v} for k, v in view.reads if (k, v) != (key, base)] + view.whole_read(op, key)
         # These are left out when empty, so that an edit without them works while nodes are being upgraded.
         more = {name: items for name, items in (("scans", view.scans), ("read_sets", view.read_sets)) if items}
+        self._await_turns(filter(self._needs_turn, [key]))  # only a get takes one
         try:
             version = self._client._write_one(op, key, if_version=base, reads=reads, **more, **self._labels, **content)
         except Error as error:
@@ -1166,7 +1190,7 @@ class Editor:
             raise
         view.keys[key] = _KeyState(version, op != "delete", saved=True)
         self._applied.append((key, version))
-        if key == self._turn_at:
+        if key in self._turns:
             self._client._note_busy(key)
         return version
 
@@ -1219,11 +1243,11 @@ class Transaction:
             record = self._client.get(key, as_of=as_of)
         except Error as error:
             if error.read_set:
-                self.declare(error.read_set)
+                self._view.read_sets.append(error.read_set)
             if error.code == "not_found":
                 peeks.append(_absent(key))
             raise
-        self.declare(record.read_set)
+        self._view.read_sets.append(record.read_set)
         peeks.append(record)
         return record
 
@@ -1313,6 +1337,13 @@ class Transaction:
         self._saved[key] = Record(key, base, None, value, write["op"] != "delete")
         self._writes[key] = {**write, "key": key, "if_version": base}
 
+    def _next_turns(self, losses: Counter[str]) -> list[str]:
+        """Return the keys at which the next run waits before it begins."""
+        if self._outrun in self._saved:
+            self._client._note_busy(self._outrun)
+        return [key for key in self._view.keys
+                if key in self._saved and (losses[key] or key in self._reader._turns) or losses[key] >= _LOSSES_BEFORE_HOLDING]
+
     def _run(self, function: Callable[[Transaction], T]) -> T:
         try:
             result = function(self)
@@ -1336,9 +1367,11 @@ class Transaction:
 
     def _commit(self, writes: dict[str, dict]) -> None:
         view, reader = self._view, self._reader
+        reader._await_turns(filter(reader._needs_turn, writes))
         try:
             reply = self._client.commit(
-                writes.values(), scans=view.scans, read_sets=view.read_sets, **reader._labels,
+                [{**write, "reads": view.whole_read(write["op"], key)} for key, write in writes.items()],
+                scans=view.scans, read_sets=view.read_sets, **reader._labels,
                 checks=[{"key": key, "version": state.version} for key, state in view.keys.items() if key not in writes])
         except Error as error:
             if error.code in _RACED and error.key and not view.state(error.key).assumed:
@@ -1347,8 +1380,9 @@ class Transaction:
                 self._confirm()
             raise
         self.txn, self.versions = reply.get("txn"), {row["key"]: row["version"] for row in reply["results"]}
-        if reader._turn_at in writes:
-            self._client._note_busy(reader._turn_at)
+        for row in reply["results"]:
+            if row.get("out_of_turn") or row["key"] in reader._turns:
+                self._client._note_busy(row["key"])
 
     def _confirm(self) -> None:
         """Raise an Error unless what the run has read still holds."""

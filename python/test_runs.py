@@ -46,6 +46,16 @@ class Runs(unittest.TestCase):
         for value in part.copy(), part | {"a": 3}:
             self.assertRaisesRegex(recant.Error, "only a part", self.client.put, "part", value, if_version=version)
 
+    def test_a_node_refuses_a_put_that_declares_only_a_part(self) -> None:
+        client = self.client
+        version = client.put("form/1", {"a": 1, "b": 2})
+        parts = [read.read_set for read in (client.get("form/1", fields="a"), client.read(["form/1"], fields="a"), client.scan_page("form/", fields="a"))]
+        for part in parts:
+            self.assertRaisesRegex(recant.Error, "only a part", client.put, "form/1", {"a": 3}, if_version=version, read_sets=[part])
+        for run in client.edit, client.transact:
+            run(lambda handle: (handle.declare(*parts), handle.put("form/1", handle.get("form/1").value)))
+        self.assertEqual([len(change.get("reads", ())) for change in client.audit(keys=["form/1"])], [0, 1, 2])  # each version once
+
     def test_a_failed_wait_does_not_deny_an_index(self) -> None:
         with unittest.mock.patch.object(self.client, "call", side_effect=[{"state": "building"}, recant.Error("unavailable", "no leader")]):
             self.assertRaisesRegex(recant.Error, "^outcome_unknown", self.client.create_index, "waited", "waited/", "n")

@@ -1,0 +1,9 @@
+# A put built on named fields erased the others
+
+- **Found by:** A model tester, on release 0.3.0.
+- **How it showed:** A caller got one field over HTTP, and put it back with that reply's version and read set. The record lost its other fields.
+- **Cause:** A partial read's set was the same as a whole one's.
+- **Fix:** A set marks each record, or scanned page, that came with only some fields. A put with `if_version` is `invalid` if that is all that it declares of its key. The mark is a length spelled with a spare byte, which earlier releases read as the same length, so no format changes. A new kind of set would have broken the scans of released Go clients.
+  A query's pages are not marked, since the released Python editor declares them without its later whole read. Nor can a node tell anything of a put that sends no read set.
+- **Cost:** A caller who reads a part and then the whole must send both sets. A put's sets are decoded twice.
+- **Test:** `TestANodeRefusesAPutThatDeclaresOnlyAPart` in `client`, and `TestRuns` in `python`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Edits that race for a record lose most of their runs, and each winner takes a read and a commit. So once
@@ -44,6 +45,16 @@ func (b *busyKeys) remove(key string) { b.slot(key).Store(nil) }
 
 func (b *busyKeys) addWithTurn(key string, turn time.Duration) {
 	b.slot(key).Store(&busyKey{key, time.Now().Add(busyFor), turn})
+}
+
+// addOutOfTurn adds the keys at which an item may have spoiled a turn. Only a transaction's result names them, and only from format 4.
+func (b *busyKeys) addOutOfTurn(leastKey string, result *recantpb.WriteResult) {
+	if result.OutOfTurn && len(result.OutOfTurnKeys) == 0 {
+		b.add(leastKey)
+	}
+	for _, key := range result.OutOfTurnKeys {
+		b.add(key)
+	}
 }
 
 func (b *busyKeys) turnAt(key string) time.Duration {

@@ -21,17 +21,19 @@ func TestANodeRefusesAPutThatDeclaresOnlyAPart(t *testing.T) {
 	put := func(sets ...client.ReadSet) client.Write {
 		return client.Write{Op: client.OpPut, Key: key, Value: []byte(value), IfVersion: mustPut(t, c, key, value), ReadSets: sets}
 	}
-	commit := func(w client.Write) error {
-		_, err := c.Commit(ctx, client.Transaction{Writes: []client.Write{w}})
+	commit := func(w client.Write, sets ...client.ReadSet) error {
+		_, err := c.Commit(ctx, client.Transaction{Writes: []client.Write{w}, ReadSets: sets})
 		return err
 	}
 	wantCode(t, saveError(c.Put(ctx, put(client.ReadSetOf(bare)))), 0) // it gave no value to build on
 	for _, set := range []client.ReadSet{client.ReadSetOf(part), page.ReadSet()} {
 		wantCode(t, saveError(c.Put(ctx, put(set))), client.CodeInvalid)
 		wantCode(t, commit(put(set)), client.CodeInvalid)
+		wantCode(t, commit(put(), set), client.CodeInvalid)
 
 		wantCode(t, saveError(c.Patch(ctx, put(set))), 0)
 		wantCode(t, saveError(c.Put(ctx, put(set, client.ReadSetOf(whole)))), 0)
+		wantCode(t, commit(put(set), client.ReadSetOf(whole)), 0)
 		wantCode(t, saveError(c.Put(ctx, client.Write{Key: "other", Value: part.Value, IfVersion: mustPut(t, c, "other", "1"), ReadSets: []client.ReadSet{set}})), 0)
 		wantCode(t, c.Edit(ctx, func(e *client.Editor) error {
 			e.Declare(set)

@@ -317,9 +317,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 			}
 			if it.last == nil {
 				b.results[i].Version, it.result = Version(a.results[j].Version), a.results[j]
-				if a.results[j].OutOfTurn {
-					b.client.busy.add(it.message.Key)
-				}
+				b.client.busy.addOutOfTurn(it.message.Key, it.result)
 				continue
 			}
 			it.unsure = it.unsure || it.last.Code == CodeOutcomeUnknown

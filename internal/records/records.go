@@ -84,6 +84,7 @@ func New(rt *route.Router, b *budget.Budget, hub *txn.Hub) *Records {
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
 	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
 	s.across = hub.Register("records", acrossKind{s})
+	s.across.Watch(s.turns.isHeld)
 	return s
 }
 

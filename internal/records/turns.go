@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,6 +118,27 @@ func (ts *turns) noteWrite(key string) (outOfTurn bool) {
 		ts.pass(key, l)
 	}
 	return l != nil
+}
+
+// noteTransaction is noteWrite for each write of one that has been applied. It names the keys only if every node knows that field.
+func (ts *turns) noteTransaction(t *recantpb.TransactRequest, result *recantpb.WriteResult, namesKeys bool) {
+	for _, write := range t.GetWrites()[:len(result.Versions)] {
+		if !ts.noteWrite(write.Key) {
+			continue
+		}
+		if result.OutOfTurn = true; namesKeys {
+			result.OutOfTurnKeys = append(result.OutOfTurnKeys, strings.Clone(write.Key))
+		}
+	}
+}
+
+func (ts *turns) isHeld(key string) bool {
+	if ts.held.Load() == 0 {
+		return false
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.lines[key] != nil
 }
 
 func (ts *turns) pass(key string, l *line) {

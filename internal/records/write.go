@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -311,8 +312,8 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 	for i, write := range req.Writes {
 		switch {
 		case req.Transactions != nil:
-			for n := 0; !req.Bulk && err == nil && n < len(results[i].Versions); n++ {
-				results[i].OutOfTurn = s.turns.noteWrite(req.Transactions[i].Writes[n].Key) || results[i].OutOfTurn
+			if !req.Bulk && err == nil {
+				s.turns.noteTransaction(req.Transactions[i], &results[i], s.router.Layout().ActiveFormat() >= cluster.Format4)
 			}
 		case write.Turn != 0:
 			s.turns.end(write.Key, turn(write.Turn).ticket())

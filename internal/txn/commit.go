@@ -20,8 +20,13 @@ type Coordinator struct {
 	bulk     *semaphore.Weighted
 	bulkRoom int
 	// lines has a *line for each lineID.
-	lines sync.Map
+	lines   sync.Map
+	watched func(key string) bool // may be nil
 }
+
+// Watch has each group's leader ask about every key that it writes, and the transaction's result name those
+// that were watched. A lost answer loses them. Call it before the node runs.
+func (c *Coordinator) Watch(watched func(key string) bool) { c.watched = watched }
 
 // LimitBulk replaces bulkMembers for the kind. Call it before the node runs.
 func (c *Coordinator) LimitBulk(members int) {

@@ -48,9 +48,10 @@ type run struct {
 	contests, lapses, setbacks int
 
 	// versions has those of the writes that are known to be made.
-	versions map[string]uint64
-	done     chan struct{}
-	result   Result
+	versions    map[string]uint64
+	watchedKeys []string
+	done        chan struct{}
+	result      Result
 }
 
 func (c *Coordinator) newRun(t *Transaction, bulk bool) *run {
@@ -265,7 +266,7 @@ func (r *run) decide(a *txnpb.Attempt, own part, vote *Vote) (*txnpb.Verdict, er
 		r.lapses++
 		return nil, errLate
 	}
-	r.noteVersions(keysWritten(own.want.Members), answer.Versions)
+	r.noteWrites(keysWritten(own.want.Members), answer)
 	return answer.Verdict, nil
 }
 
@@ -291,6 +292,7 @@ func (r *run) finish(a *txnpb.Attempt, verdict *txnpb.Verdict) Result {
 			result.Versions[i] = r.versions[m.Key]
 		}
 	}
+	result.Watched = r.watchedKeys
 	return result
 }
 
@@ -309,7 +311,7 @@ func (r *run) finishParts(a *txnpb.Attempt, verdict *txnpb.Verdict) (err error) 
 		case answer.Error != nil:
 			err = answer.Error
 		case answer.Busy == nil:
-			r.noteVersions(s.step.Keys, answer.Versions)
+			r.noteWrites(s.step.Keys, answer)
 		case err == nil: // the attempt that committed has yet to be finished
 			err = errLate
 		}
@@ -317,8 +319,9 @@ func (r *run) finishParts(a *txnpb.Attempt, verdict *txnpb.Verdict) (err error) 
 	return err
 }
 
-func (r *run) noteVersions(keys []string, versions []uint64) {
-	for i, version := range versions {
+func (r *run) noteWrites(keys []string, answer *txnpb.Answer) {
+	r.watchedKeys = append(r.watchedKeys, answer.Watched...)
+	for i, version := range answer.Versions {
 		r.versions[keys[i]] = version
 	}
 }

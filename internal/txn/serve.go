@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -37,6 +38,9 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 						failedAt = len(answers)
 						return err
 					}
+					if len(answer.Versions) > 0 && c.watched != nil && w.Format() >= cluster.Format4 {
+						answer.Watched = c.watchedBy(steps[len(answers)])
+					}
 					answers = append(answers, answer)
 				}
 				return nil
@@ -60,6 +64,20 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 			return nil, err
 		}
 	}
+}
+
+// watchedBy returns the watched keys among those that a step writes.
+func (c *Coordinator) watchedBy(s *txnpb.Step) (watched []string) {
+	keys := s.Keys
+	if s.Op == txnpb.Op_OP_DECIDE {
+		keys = keysWritten(s.Want.Members)
+	}
+	for _, key := range keys {
+		if c.watched(key) {
+			watched = append(watched, key)
+		}
+	}
+	return watched
 }
 
 func freesLocks(s *txnpb.Step) bool { return s.Op == txnpb.Op_OP_FINISH || s.Op == txnpb.Op_OP_ASK }

@@ -51,6 +51,8 @@ type Result struct {
 	ID change.TxnID
 	// Versions has one for each member, which is zero for a check.
 	Versions []uint64
+	// Watched has the keys that were [Coordinator.Watch]ed as they were written.
+	Watched []string
 	// Err says that it was not applied, unless its code is that of an unknown outcome.
 	Err *recantpb.Error
 }

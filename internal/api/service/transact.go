@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -26,7 +27,7 @@ func (s *Service) Transact(ctx context.Context, c Caller, req *recantpb.Transact
 	if result.Error != nil {
 		return nil, result.Error
 	}
-	resp := &recantpb.TransactResponse{Txn: result.Txn}
+	resp := &recantpb.TransactResponse{Txn: result.Txn, OutOfTurnKeys: result.OutOfTurnKeys}
 	for i, version := range result.Versions {
 		resp.Results = append(resp.Results, &recantpb.Ref{Key: req.Writes[i].Key, Version: version})
 	}
@@ -101,14 +102,18 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 		require(t.Items() > 0, "a transaction needs a write or a check"),
 		checkCount("writes in the transaction", len(t.Writes), recantpb.MaxTransactionWrites),
 		checkCount("checks in the transaction", len(t.Checks), recantpb.MaxTransactionChecks),
-		checkIdempotencyKey(len(t.IdempotencyKey)), c.prepareReads(&shared), shareResolves(t),
+		checkIdempotencyKey(len(t.IdempotencyKey)), shareResolves(t),
 	); err != nil {
+		return 0, err
+	}
+	onPart := readset.CheckPuts(append(slices.Clip(t.Writes), &shared)...)
+	if err := cmp.Or(c.prepareReads(&shared), onPart); err != nil {
 		return 0, err
 	}
 	for i, w := range t.Writes {
 		w.Run, w.Reason = cmp.Or(w.Run, t.Run), cmp.Or(w.Reason, t.Reason)
 		if err := cmp.Or(
-			c.prepare(w),
+			c.prepareMember(w),
 			require(!w.IfPrevious && w.Turn == 0 && len(w.IdempotencyKey) == 0, "a write in a transaction takes no if_previous, turn or idempotency key of its own"),
 			require(!slices.ContainsFunc(t.Writes[:i], func(earlier *recantpb.Write) bool { return earlier.Key == w.Key }), "a transaction may write a key only once"),
 		); err != nil {

@@ -1,6 +1,8 @@
 package apijson
 
 import (
+	"slices"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -64,6 +66,6 @@ func transactedForm(r *recantpb.TransactResponse) any {
 		Txn     string   `json:"txn,omitzero"`
 		Results []Result `json:"results"`
 	}{r.Txn, mapped(r.Results, func(made *recantpb.Ref) Result {
-		return ResultOf(made.Key, &recantpb.WriteResult{Version: made.Version})
+		return ResultOf(made.Key, &recantpb.WriteResult{Version: made.Version, OutOfTurn: slices.Contains(r.OutOfTurnKeys, made.Key)})
 	})}
 }

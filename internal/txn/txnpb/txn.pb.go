@@ -592,10 +592,12 @@ type Answer struct {
 	// The step has done nothing, unless this says that its outcome is unknown.
 	Error *recantpb.Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The step has done nothing, as these keys are in other transactions.
-	Busy          []string `protobuf:"bytes,2,rep,name=busy,proto3" json:"busy,omitempty"`
-	Vote          *Vote    `protobuf:"bytes,3,opt,name=vote,proto3" json:"vote,omitempty"`
-	Verdict       *Verdict `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Versions      []uint64 `protobuf:"fixed64,5,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Busy     []string `protobuf:"bytes,2,rep,name=busy,proto3" json:"busy,omitempty"`
+	Vote     *Vote    `protobuf:"bytes,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	Verdict  *Verdict `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Versions []uint64 `protobuf:"fixed64,5,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// With versions, from format 4: those of their keys that were watched.
+	Watched       []string `protobuf:"bytes,6,rep,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +663,13 @@ func (x *Answer) GetVerdict() *Verdict {
 func (x *Answer) GetVersions() []uint64 {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *Answer) GetWatched() []string {
+	if x != nil {
+		return x.Watched
 	}
 	return nil
 }
@@ -797,13 +806,14 @@ const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\tR\x04keys\x12-\n" +
 	"\averdict\x18\x06 \x01(\v2\x13.recant.txn.VerdictR\averdict\"/\n" +
 	"\x05Steps\x12&\n" +
-	"\x05steps\x18\x01 \x03(\v2\x10.recant.txn.StepR\x05steps\"\xb5\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x10.recant.txn.StepR\x05steps\"\xcf\x01\n" +
 	"\x06Answer\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.recant.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04busy\x18\x02 \x03(\tR\x04busy\x12$\n" +
 	"\x04vote\x18\x03 \x01(\v2\x10.recant.txn.VoteR\x04vote\x12-\n" +
 	"\averdict\x18\x04 \x01(\v2\x13.recant.txn.VerdictR\averdict\x12\x1a\n" +
-	"\bversions\x18\x05 \x03(\x06R\bversions\"7\n" +
+	"\bversions\x18\x05 \x03(\x06R\bversions\x12\x18\n" +
+	"\awatched\x18\x06 \x03(\tR\awatched\"7\n" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.recant.txn.AnswerR\aanswers\"\x1c\n" +
 	"\x06Waited\x12\x12\n" +

@@ -144,7 +144,7 @@ func (s *Splitter) splitTally(row store.Row, sum *decided) error {
 		part := partOf(sum.byHeir, heir)
 		part.Cursor, part.Done, part.DecidedAt, part.First = whole.GetCursor(), whole.GetDone(), whole.GetDecidedAt(), whole.GetFirst()
 		if part.Listed, part.Batch, part.BatchKey = whole.GetListed(), whole.GetBatch(), whole.GetBatchKey(); heir == 0 {
-			part.InLargeUnits = whole.GetInLargeUnits()
+			part.InLargeUnits, part.Shared = whole.GetInLargeUnits(), whole.GetShared()
 		}
 		if keys := keysIn(part); keys > keysLeft {
 			return fmt.Errorf("the rollback row %q counts fewer keys than were decided", row.Key)

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -171,7 +172,7 @@ func unitsOf(rec *record.Record, sum record.Totals) *recantpb.Units {
 	shown := &recantpb.Units{
 		Linking: rec.Linking() && !rec.Abandoned, Refusal: u.Refusal, Transactions: u.Transactions, Count: u.Count, Added: u.Added,
 		// Too many keys are known from the start, and too many bytes only as the keys are judged.
-		LargeKeys: max(u.LargeKeys, sum.InLargeUnits), SharedKey: u.SharedKey, SplitLarge: u.SplitLarge,
+		LargeKeys: max(u.LargeKeys, sum.InLargeUnits), SharedKey: cmp.Or(u.SharedKey, sum.Shared.Key), SplitLarge: u.SplitLarge,
 	}
 	if shown.Linking || u.Added > 0 {
 		if shown.Reach = u.Within; len(u.Within) == 0 {

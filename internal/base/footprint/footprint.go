@@ -3,6 +3,8 @@
 package footprint
 
 import (
+	"fmt"
+
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -51,6 +53,12 @@ func (s Size) Work() int { return s.Rows() + s.Index }
 // FitsUnit reports whether one undo or one resolve may make the changes. Their notes are bounded by its limit on keys.
 func (s Size) FitsUnit() bool {
 	return s.New <= recantpb.MaxTransactionBytes && s.Old+s.New <= recantpb.MaxUnitBytes && s.Index <= recantpb.MaxUnitIndexBytes
+}
+
+// UnitLimits words the limits of one undo or one resolve.
+func UnitLimits() string {
+	return fmt.Sprintf("%d keys, %d MiB of restored values, %d MiB with those that they replace, and %d MiB of rows in indexes",
+		recantpb.MaxUnitKeys, recantpb.MaxTransactionBytes>>20, recantpb.MaxUnitBytes>>20, recantpb.MaxUnitIndexBytes>>20)
 }
 
 // CheckRows refuses a caller's transaction whose Rows are too large. Its rows in indexes are bounded by its limit on writes.

@@ -16,6 +16,9 @@ import (
 // bundleKeys keep a group's write lock for about a millisecond. One edit fails a whole bundle, so each retry has bundleShrink times fewer.
 const bundleKeys, bundleShrink = 512, 8
 
+// bundleWork bounds a bundle of large or indexed records, as a group cannot stop partway through one. Only a unit by itself passes it.
+const bundleWork = 3 << 19
+
 // keysUnderWay fill each group's fragments. With more, locks would last longer, and audits wait for those.
 const keysUnderWay = 8192
 
@@ -23,6 +26,7 @@ const keysUnderWay = 8192
 type bundle struct {
 	units        []uint32
 	firsts, rest []*txn.Member
+	work         int
 }
 
 func (b *bundle) members() []*txn.Member { return append(b.firsts, b.rest...) }
@@ -42,7 +46,7 @@ func newBundler(layout *cluster.Layout, maxKeys int) *bundler {
 	return &bundler{layout: layout, shard: rand.Uint32N(layout.Shards), maxKeys: maxKeys, filling: map[cluster.GroupID]*bundle{}}
 }
 
-func (s *bundler) add(unit uint32, reverts []*pb.Judged) {
+func (s *bundler) add(unit uint32, reverts []*pb.Judged, work int) {
 	nearest := s.layout.Shards
 	for i, j := range reverts {
 		if distance := (s.layout.ShardOf(j.GetTie().GetKey()) + s.layout.Shards - s.shard) % s.layout.Shards; distance < nearest {
@@ -52,7 +56,7 @@ func (s *bundler) add(unit uint32, reverts []*pb.Judged) {
 	shard := (s.shard + nearest) % s.layout.Shards
 	g := s.layout.Ranges.Holding(shard).Group
 	b := s.filling[g]
-	if b == nil || len(b.firsts)+len(b.rest)+len(reverts) > s.maxKeys {
+	if b == nil || len(b.firsts)+len(b.rest)+len(reverts) > s.maxKeys || b.work+work > bundleWork {
 		b = &bundle{}
 		s.filling[g], s.all = b, append(s.all, b)
 	}
@@ -71,7 +75,7 @@ func (s *bundler) add(unit uint32, reverts []*pb.Judged) {
 		body, _ := r.MarshalVT() // no field can fail
 		*into = append(*into, &txn.Member{Key: j.GetTie().GetKey(), Body: body})
 	}
-	b.units = append(b.units, unit)
+	b.units, b.work = append(b.units, unit), b.work+work
 }
 
 // commitTimes are those of one bundle's first few units.

@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // This file is a group's part in deciding units. It judges its keys in a batch for the driver, which reverts the units that
@@ -30,6 +31,9 @@ type tied struct {
 	targets  uint64
 	first    firstTarget
 	large    bool
+	// last is the newest target, and undone is this rollback's revert.
+	last   hlc.Timestamp
+	undone swap
 }
 
 type firstTarget struct {
@@ -45,12 +49,16 @@ func (w *worker) readTo(t *tied, head hlc.Timestamp, lookup target.Lookup) error
 		if err != nil {
 			return err
 		}
+		if c.Op == change.Revert && c.Rollback == w.req.GetPass().GetId() {
+			next.reverted, next.undone = true, swap{c.Prev, c.Restores}
+		}
 		if w.set.Contains(c) {
+			next.last = max(next.last, c.Version)
 			if next.targets++; t.targets == 0 {
 				next.first = firstTarget{c.Version, c.Prev, c.Op}
 			}
 		}
-		next.reverted, version = next.reverted || c.Op == change.Revert && c.Rollback == w.req.GetPass().GetId(), c.Prev
+		version = c.Prev
 	}
 	next.through = max(head, t.through)
 	*t = next
@@ -84,7 +92,7 @@ func (w *worker) openTies(ctx context.Context, ties []*pb.Tie) error {
 	for i, tie := range ties {
 		keys[i], all[i] = tie.GetKey(), tied{Tie: tie, through: hlc.Timestamp(w.req.GetTargets().GetLinks().GetFirst() - 1)}
 		if t := &all[i]; tie.GetVersion() != 0 {
-			t.through, t.targets = hlc.Timestamp(tie.GetVersion()), 1
+			t.through, t.last, t.targets = hlc.Timestamp(tie.GetVersion()), hlc.Timestamp(tie.GetVersion()), 1
 			t.first = firstTarget{t.through, hlc.Timestamp(tie.GetPrev()), change.Op(tie.GetOp())}
 		}
 	}
@@ -144,31 +152,33 @@ func (w *worker) judgeBatch(ctx context.Context, req *pb.JudgeRequest) (*pb.Judg
 		return nil, err
 	}
 	resp, all := &pb.JudgeResponse{Done: true, Closed: Closed(w.tally, req.GetBatch())}, make([]pb.Judged, len(w.cases))
-	for i, c := range w.cases {
-		j, head := &all[i], c.tied.through
-		if j.Tie, resp.Keys = c.tied.Tie, append(resp.Keys, j); c.tied.reverted {
-			continue
-		}
-		verdict, err := c.Judge(head, lookup)
-		if err != nil {
+	for i := range all {
+		if err := w.judgeTied(ctx, i, &all[i], lookup); err != nil {
 			return nil, err
 		}
-		j.Head, j.Outcome, j.Restores, j.Targets = uint64(head), verdict.Outcome, uint64(verdict.Restores), c.tied.targets
-		if j.Deletes, err = w.deletes(g, i, head, verdict); err != nil {
-			return nil, err
-		}
-		if j.GetRestores() != 0 && (j.GetTie().GetSeveral() || j.GetTargets() > 1) {
-			value, err := g.Value(verdict.Restores)
-			if w.job.Handled(len(value)); err != nil {
-				return nil, err
-			}
-			j.Bytes = uint32(len(value))
-			if err := w.job.Step(ctx); err != nil {
-				return nil, err
-			}
-		}
+		resp.Keys = append(resp.Keys, &all[i])
 	}
 	return resp, nil
+}
+
+// judgeTied says what is to become of one of the worker's cases, if its unit allows.
+func (w *worker) judgeTied(ctx context.Context, i int, j *pb.Judged, lookup target.Lookup) error {
+	t := w.cases[i].tied
+	if j.Tie = t.Tie; t.reverted {
+		return w.measure(ctx, j, t, t.undone)
+	}
+	verdict, err := w.cases[i].Judge(t.through, lookup)
+	if err != nil {
+		return err
+	}
+	j.Head, j.Outcome, j.Restores, j.Targets = uint64(t.through), verdict.Outcome, uint64(verdict.Restores), t.targets
+	switch j.Deletes, err = w.deletes(w.replica.Store(), i, t.through, verdict); {
+	case err != nil, verdict.Outcome == recantpb.Outcome_OUTCOME_ALREADY_UNDONE:
+		return err
+	case verdict.Outcome == recantpb.Outcome_OUTCOME_REVERTED:
+		return w.measure(ctx, j, t, swap{t.through, verdict.Restores})
+	}
+	return w.measure(ctx, j, t, swap{t.last, t.first.prev})
 }
 
 func has(ascending []uint32, unit uint32) bool {
@@ -209,7 +219,7 @@ func (w *worker) closeBatch(ctx context.Context, left *pb.Leftovers) error {
 				countTargets(next, w.req.GetOrder(), c.tied.targets)
 			}
 			if c.tied.large {
-				next.InLargeUnits++
+				w.countLarge(next, c.tied)
 			}
 		}
 		if done < len(w.cases) {

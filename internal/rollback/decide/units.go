@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -23,8 +24,6 @@ const (
 	largeUnits = 0
 	// batchesAtOnce hide the three commits that each one's transactions take.
 	batchesAtOnce = 6
-	// revertBytes is about what a revert takes in a page, beside its key, its reason and its value.
-	revertBytes = 256
 )
 
 // unitDriver takes a pass through its batches of units.
@@ -134,13 +133,14 @@ func (d *unitDriver) attempt(ctx context.Context, batch uint32, units []uint32, 
 	}
 	bundles := newBundler(d.rt.Placement(), maxKeys)
 	for _, unit := range slices.Sorted(maps.Keys(byUnit)) {
-		if fates[unit] = fateOf(byUnit[unit], len(header)+revertBytes); len(fates[unit].reverts) > 0 && !order.GetPass().GetDry() {
-			bundles.add(unit, fates[unit].reverts)
+		size := sizeOf(byUnit[unit], len(header))
+		if fates[unit] = fateOf(byUnit[unit], size); len(fates[unit].reverts) > 0 && !order.GetPass().GetDry() {
+			bundles.add(unit, fates[unit].reverts, size.Work())
 		}
 	}
 	undos := make([]*txn.Transaction, len(bundles.all))
 	for i, b := range bundles.all {
-		undos[i] = &txn.Transaction{Header: header, After: d.rec.Version, Members: b.members()}
+		undos[i] = &txn.Transaction{Header: header, After: d.rec.Version, Members: b.members(), Work: b.work}
 	}
 	for i, result := range d.undos.Commit(ctx, true, undos) {
 		if result.Err != nil {
@@ -166,22 +166,25 @@ type fate struct {
 }
 
 // fateOf takes all the keys of a unit that the groups know of. After a recovery, that may not be all.
-func fateOf(keys []judged, bytesEach int) (f fate) {
-	bytes := 0
+func fateOf(keys []judged, size footprint.Size) (f fate) {
+	held := false
 	for _, k := range keys {
 		switch outcome := k.GetOutcome(); {
-		case len(keys) != int(k.GetTie().GetKeys()), outcome == recantpb.Outcome_OUTCOME_CONFLICT, outcome == recantpb.Outcome_OUTCOME_REVERTED && k.closed:
+		case len(keys) != int(k.GetTie().GetKeys()):
 			return fate{leftovers: true}
+		case outcome == recantpb.Outcome_OUTCOME_CONFLICT, outcome == recantpb.Outcome_OUTCOME_REVERTED && k.closed:
+			held = true
 		case outcome == recantpb.Outcome_OUTCOME_REVERTED:
-			if f.reverts = append(f.reverts, k.Judged); k.GetBytes() > 0 || k.GetTie().GetSeveral() {
-				bytes += int(k.GetBytes()) + len(k.GetTie().GetKey()) + bytesEach
-			}
+			f.reverts = append(f.reverts, k.Judged)
 		case outcome == recantpb.Outcome_OUTCOME_ALREADY_UNDONE:
 			f.leftovers = true
 		}
 	}
-	if bytes > recantpb.MaxTransactionBytes {
+	switch {
+	case !size.FitsUnit() && (held || f.reverts != nil):
 		return fate{large: true}
+	case held:
+		return fate{leftovers: true}
 	}
 	return f
 }

@@ -54,13 +54,14 @@ type Document struct {
 
 // Totals are the sums of the groups' tallies.
 type Totals struct {
-	Targets       uint64 `json:"targets"`
-	Reverted      uint64 `json:"reverted"`
-	Conflict      uint64 `json:"conflict"`
-	AlreadyUndone uint64 `json:"already_undone"`
-	Deleted       uint64 `json:"deleted,omitzero"`
-	Linked        uint64 `json:"linked,omitzero"`
-	InLargeUnits  uint64 `json:"in_large_units,omitzero"`
+	Targets       uint64    `json:"targets"`
+	Reverted      uint64    `json:"reverted"`
+	Conflict      uint64    `json:"conflict"`
+	AlreadyUndone uint64    `json:"already_undone"`
+	Deleted       uint64    `json:"deleted,omitzero"`
+	Linked        uint64    `json:"linked,omitzero"`
+	InLargeUnits  uint64    `json:"in_large_units,omitzero"`
+	Shared        SharedKey `json:"shared,omitzero"`
 }
 
 // Add counts one group's tally.
@@ -72,6 +73,9 @@ func (t *Totals) Add(tally *pb.Tally) {
 	t.AlreadyUndone += tally.GetAlreadyUndone()
 	t.Linked += tally.GetLinked()
 	t.InLargeUnits += tally.GetInLargeUnits()
+	if shared := SharedKeyOf(tally.GetShared()); shared.Beats(t.Shared) {
+		t.Shared = shared
+	}
 }
 
 // Record is one version of a rollback, with the text of its document parsed.

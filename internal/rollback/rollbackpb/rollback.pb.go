@@ -387,7 +387,9 @@ type Tally struct {
 	Batch    uint32 `protobuf:"varint,14,opt,name=batch,proto3" json:"batch,omitempty"`
 	BatchKey string `protobuf:"bytes,15,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
 	// The decided keys whose units were too large.
-	InLargeUnits  uint64 `protobuf:"varint,16,opt,name=in_large_units,json=inLargeUnits,proto3" json:"in_large_units,omitempty"`
+	InLargeUnits uint64 `protobuf:"varint,16,opt,name=in_large_units,json=inLargeUnits,proto3" json:"in_large_units,omitempty"`
+	// Since format 4: the best of the group's keys in units that have too many bytes.
+	Shared        *SharedKey `protobuf:"bytes,30,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,13 @@ func (x *Tally) GetInLargeUnits() uint64 {
 		return x.InLargeUnits
 	}
 	return 0
+}
+
+func (x *Tally) GetShared() *SharedKey {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
 }
 
 // Decisions are the keys that got their outcomes at one stamp. The first two lists and the last are the conflicts.
@@ -2685,6 +2694,67 @@ func (x *ConflictResponse) GetFirstTainted() uint64 {
 	return 0
 }
 
+// SharedKey is a key that may be what joins a large unit.
+type SharedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	UnitKeys      uint32                 `protobuf:"varint,2,opt,name=unit_keys,json=unitKeys,proto3" json:"unit_keys,omitempty"`
+	Targets       uint64                 `protobuf:"varint,3,opt,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedKey) Reset() {
+	*x = SharedKey{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedKey) ProtoMessage() {}
+
+func (x *SharedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedKey.ProtoReflect.Descriptor instead.
+func (*SharedKey) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SharedKey) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SharedKey) GetUnitKeys() uint32 {
+	if x != nil {
+		return x.UnitKeys
+	}
+	return 0
+}
+
+func (x *SharedKey) GetTargets() uint64 {
+	if x != nil {
+		return x.Targets
+	}
+	return 0
+}
+
 var File_internal_rollback_rollbackpb_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
@@ -2708,7 +2778,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\"\xc4\x03\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\"\xf8\x03\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -2727,7 +2797,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06linked\x18\r \x01(\x04R\x06linked\x12\x14\n" +
 	"\x05batch\x18\x0e \x01(\rR\x05batch\x12\x1b\n" +
 	"\tbatch_key\x18\x0f \x01(\tR\bbatchKey\x12$\n" +
-	"\x0ein_large_units\x18\x10 \x01(\x04R\finLargeUnits\"\xb6\x01\n" +
+	"\x0ein_large_units\x18\x10 \x01(\x04R\finLargeUnits\x122\n" +
+	"\x06shared\x18\x1e \x01(\v2\x1a.recant.rollback.SharedKeyR\x06shared\"\xb6\x01\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
 	"\tovertaken\x18\x02 \x03(\tR\tovertaken\x12\x1a\n" +
@@ -2911,7 +2982,11 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\bconflict\x18\x01 \x01(\v2\x13.recant.v1.ConflictR\bconflict\x120\n" +
 	"\aflagged\x18\x02 \x03(\v2\x16.recant.rollback.RangeR\aflagged\x12\x14\n" +
 	"\x05onset\x18\x03 \x01(\x06R\x05onset\x12#\n" +
-	"\rfirst_tainted\x18\x04 \x01(\x06R\ffirstTaintedB>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"
+	"\rfirst_tainted\x18\x04 \x01(\x06R\ffirstTainted\"T\n" +
+	"\tSharedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tunit_keys\x18\x02 \x01(\rR\bunitKeys\x12\x18\n" +
+	"\atargets\x18\x03 \x01(\x04R\atargetsB>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"
 
 var (
 	file_internal_rollback_rollbackpb_rollback_proto_rawDescOnce sync.Once
@@ -2926,7 +3001,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
@@ -2963,71 +3038,73 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*TraceResponse)(nil),           // 32: recant.rollback.TraceResponse
 	(*ConflictRequest)(nil),         // 33: recant.rollback.ConflictRequest
 	(*ConflictResponse)(nil),        // 34: recant.rollback.ConflictResponse
-	nil,                             // 35: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 36: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 37: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 38: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 39: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 40: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 41: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 42: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 43: recant.v1.Change
-	(*recantpb.Error)(nil),          // 44: recant.v1.Error
-	(*recantpb.Count)(nil),          // 45: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 46: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 47: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 48: recant.v1.Conflict
+	(*SharedKey)(nil),               // 35: recant.rollback.SharedKey
+	nil,                             // 36: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 37: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 38: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 39: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 40: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 41: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 42: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 43: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 44: recant.v1.Change
+	(*recantpb.Error)(nil),          // 45: recant.v1.Error
+	(*recantpb.Count)(nil),          // 46: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 47: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 48: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 49: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	38, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	39, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
-	1,  // 2: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 3: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
-	4,  // 4: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
-	1,  // 5: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
-	1,  // 6: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	39, // 7: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	40, // 8: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
-	0,  // 9: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
-	1,  // 10: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 11: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	17, // 12: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	41, // 13: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	14, // 14: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
-	18, // 15: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	17, // 16: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	41, // 17: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	14, // 18: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	18, // 19: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	41, // 20: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	15, // 21: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	42, // 22: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	42, // 23: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 24: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	34, // 25: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	43, // 26: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	4,  // 27: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	44, // 28: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	44, // 29: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	42, // 30: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 31: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 32: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	35, // 33: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	36, // 34: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	45, // 35: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 36: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	46, // 37: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	37, // 38: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	47, // 39: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 40: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	48, // 41: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	21, // 42: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 43: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
+	1,  // 3: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 4: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
+	4,  // 5: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
+	1,  // 6: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
+	1,  // 7: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
+	40, // 8: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	41, // 9: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	0,  // 10: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
+	1,  // 11: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 12: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
+	17, // 13: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	42, // 14: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	14, // 15: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	18, // 16: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	17, // 17: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	42, // 18: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	14, // 19: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	18, // 20: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	42, // 21: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	15, // 22: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	43, // 23: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	43, // 24: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 25: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	34, // 26: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	44, // 27: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	4,  // 28: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	45, // 29: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	45, // 30: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	43, // 31: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 32: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 33: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	36, // 34: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	37, // 35: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	46, // 36: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 37: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	47, // 38: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	38, // 39: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	48, // 40: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 41: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	49, // 42: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	21, // 43: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 44: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -3041,7 +3118,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -579,7 +579,10 @@ type Judged struct {
 	Deletes  bool             `protobuf:"varint,5,opt,name=deletes,proto3" json:"deletes,omitempty"`
 	Targets  uint64           `protobuf:"varint,6,opt,name=targets,proto3" json:"targets,omitempty"`
 	// The size of the value that it restores. It is zero if the unit's one transaction replaced that, and so had room for it.
-	Bytes         uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Since format 4: the size of its values before and after, less those bytes, and of its rows in indexes.
+	OldBytes      uint32 `protobuf:"varint,8,opt,name=old_bytes,json=oldBytes,proto3" json:"old_bytes,omitempty"`
+	IndexBytes    uint32 `protobuf:"varint,9,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +662,20 @@ func (x *Judged) GetTargets() uint64 {
 func (x *Judged) GetBytes() uint32 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Judged) GetOldBytes() uint32 {
+	if x != nil {
+		return x.OldBytes
+	}
+	return 0
+}
+
+func (x *Judged) GetIndexBytes() uint32 {
+	if x != nil {
+		return x.IndexBytes
 	}
 	return 0
 }
@@ -1172,11 +1189,15 @@ type Examined struct {
 	// It is open for being overtaken.
 	Adrift bool `protobuf:"varint,9,opt,name=adrift,proto3" json:"adrift,omitempty"`
 	// The rest is absent if it has no members.
-	PassesFilter  bool     `protobuf:"varint,10,opt,name=passes_filter,json=passesFilter,proto3" json:"passes_filter,omitempty"`
-	Actors        []string `protobuf:"bytes,11,rep,name=actors,proto3" json:"actors,omitempty"`
-	Fields        []string `protobuf:"bytes,12,rep,name=fields,proto3" json:"fields,omitempty"`
-	NoMerge       string   `protobuf:"bytes,13,opt,name=no_merge,json=noMerge,proto3" json:"no_merge,omitempty"`
-	Draft         *Draft   `protobuf:"bytes,14,opt,name=draft,proto3" json:"draft,omitempty"`
+	PassesFilter bool     `protobuf:"varint,10,opt,name=passes_filter,json=passesFilter,proto3" json:"passes_filter,omitempty"`
+	Actors       []string `protobuf:"bytes,11,rep,name=actors,proto3" json:"actors,omitempty"`
+	Fields       []string `protobuf:"bytes,12,rep,name=fields,proto3" json:"fields,omitempty"`
+	NoMerge      string   `protobuf:"bytes,13,opt,name=no_merge,json=noMerge,proto3" json:"no_merge,omitempty"`
+	Draft        *Draft   `protobuf:"bytes,14,opt,name=draft,proto3" json:"draft,omitempty"`
+	// Since format 4: the sizes of the values that the action would replace and leave, and of its rows in indexes.
+	OldBytes      uint32 `protobuf:"varint,30,opt,name=old_bytes,json=oldBytes,proto3" json:"old_bytes,omitempty"`
+	NewBytes      uint32 `protobuf:"varint,31,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
+	IndexBytes    uint32 `protobuf:"varint,32,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1328,27 @@ func (x *Examined) GetDraft() *Draft {
 		return x.Draft
 	}
 	return nil
+}
+
+func (x *Examined) GetOldBytes() uint32 {
+	if x != nil {
+		return x.OldBytes
+	}
+	return 0
+}
+
+func (x *Examined) GetNewBytes() uint32 {
+	if x != nil {
+		return x.NewBytes
+	}
+	return 0
+}
+
+func (x *Examined) GetIndexBytes() uint32 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return 0
 }
 
 type ExamineResponse struct {
@@ -1612,7 +1654,7 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x05order\x18\x01 \x01(\v2\x1e.recant.rollback.DecideRequestR\x05order\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05units\x18\x03 \x03(\rR\x05units\x12\x12\n" +
-	"\x04call\x18\x04 \x01(\x06R\x04call\"\xd8\x01\n" +
+	"\x04call\x18\x04 \x01(\x06R\x04call\"\x96\x02\n" +
 	"\x06Judged\x12&\n" +
 	"\x03tie\x18\x01 \x01(\v2\x14.recant.rollback.TieR\x03tie\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x06R\x04head\x12,\n" +
@@ -1620,7 +1662,10 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\brestores\x18\x04 \x01(\x06R\brestores\x12\x18\n" +
 	"\adeletes\x18\x05 \x01(\bR\adeletes\x12\x18\n" +
 	"\atargets\x18\x06 \x01(\x04R\atargets\x12\x14\n" +
-	"\x05bytes\x18\a \x01(\rR\x05bytes\"h\n" +
+	"\x05bytes\x18\a \x01(\rR\x05bytes\x12\x1b\n" +
+	"\told_bytes\x18\b \x01(\rR\boldBytes\x12\x1f\n" +
+	"\vindex_bytes\x18\t \x01(\rR\n" +
+	"indexBytes\"h\n" +
 	"\rJudgeResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12+\n" +
 	"\x04keys\x18\x02 \x03(\v2\x17.recant.rollback.JudgedR\x04keys\x12\x16\n" +
@@ -1662,7 +1707,7 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x04BULK\x10\x01\x12\n" +
 	"\n" +
 	"\x06REVIEW\x10\x02\x12\t\n" +
-	"\x05WRITE\x10\x03\"\xb5\x03\n" +
+	"\x05WRITE\x10\x03\"\x90\x04\n" +
 	"\bExamined\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\bR\achanged\x12/\n" +
@@ -1678,7 +1723,11 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x06actors\x18\v \x03(\tR\x06actors\x12\x16\n" +
 	"\x06fields\x18\f \x03(\tR\x06fields\x12\x19\n" +
 	"\bno_merge\x18\r \x01(\tR\anoMerge\x12,\n" +
-	"\x05draft\x18\x0e \x01(\v2\x16.recant.rollback.DraftR\x05draft\"@\n" +
+	"\x05draft\x18\x0e \x01(\v2\x16.recant.rollback.DraftR\x05draft\x12\x1b\n" +
+	"\told_bytes\x18\x1e \x01(\rR\boldBytes\x12\x1b\n" +
+	"\tnew_bytes\x18\x1f \x01(\rR\bnewBytes\x12\x1f\n" +
+	"\vindex_bytes\x18  \x01(\rR\n" +
+	"indexBytes\"@\n" +
 	"\x0fExamineResponse\x12-\n" +
 	"\x04keys\x18\x01 \x03(\v2\x19.recant.rollback.ExaminedR\x04keys\"\xf4\x01\n" +
 	"\x05Draft\x12\x1a\n" +

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/names"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -74,8 +75,8 @@ func ofUnits(u *recantpb.Units) (warnings []string) {
 	if u.GetLargeKeys() == 0 {
 		return warnings
 	}
-	large := fmt.Sprintf("Transactions that share a key are undone as one, which may have %d keys and %d MiB. Units that are larger have %s.",
-		recantpb.MaxUnitKeys, recantpb.MaxTransactionBytes>>20, names.Counted(u.GetLargeKeys(), "key"))
+	large := fmt.Sprintf("Transactions that share a key are undone as one, which may have %s. Units that are larger have %s.",
+		footprint.UnitLimits(), names.Counted(u.GetLargeKeys(), "key"))
 	if key := u.GetSharedKey(); key != "" {
 		large += fmt.Sprintf(" The largest is joined most by %.100q.", key)
 	}

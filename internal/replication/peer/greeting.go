@@ -34,11 +34,18 @@ var ErrFormat1 = errors.New("it runs release 0.1.0")
 
 // AskGreeting returns another node's greeting.
 func AskGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node) (Greeting, error) {
-	return exchangeGreeting(ctx, dial, own, node, func(*tls.Conn, Greeting) error { return nil })
+	return exchangeGreeting(ctx, dial, own, node, dialTimeout, noReply)
 }
 
-func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, reply func(*tls.Conn, Greeting) error) (g Greeting, err error) {
-	err = converse(ctx, dial, own, node, greetProtocol, dialTimeout, func(conn *tls.Conn) error {
+func noReply(*tls.Conn, Greeting) error { return nil }
+
+// meet allows for the pace of the link.
+func (t *Transport) meet(ctx context.Context, node cluster.Node, reply func(*tls.Conn, Greeting) error) (Greeting, error) {
+	return exchangeGreeting(ctx, t.Dial, t.tls, node, t.dialPatience(node.ID), reply)
+}
+
+func exchangeGreeting(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.Node, patience time.Duration, reply func(*tls.Conn, Greeting) error) (g Greeting, err error) {
+	err = converse(ctx, dial, own, node, greetProtocol, patience, func(conn *tls.Conn) error {
 		if err := json.NewDecoder(io.LimitReader(conn, maxGreetingBytes)).Decode(&g); err != nil {
 			g = Greeting{}
 			return err

@@ -63,7 +63,7 @@ func (t *Transport) seekStragglers(ctx context.Context) {
 
 // LayoutVersionAt returns the version of another node's layout.
 func (t *Transport) LayoutVersionAt(ctx context.Context, id cluster.NodeID) (uint64, error) {
-	g, err := AskGreeting(ctx, t.Dial, t.tls, t.View.Layout().Node(id))
+	g, err := t.meet(ctx, t.View.Layout().Node(id), noReply)
 	if err == nil && g.Epoch != t.View.Layout().Epoch {
 		t.estranged(id)
 		return 0, UnreachableError{t.View.Layout().Node(id).Name}
@@ -89,7 +89,7 @@ func unmissedIn(layout *cluster.Layout) (unmissed []cluster.NodeID) {
 
 // bringLayout follows a node's greeting with the changes that it lacks.
 func (t *Transport) bringLayout(ctx context.Context, node cluster.Node, layout *cluster.Layout) error {
-	_, err := exchangeGreeting(ctx, t.Dial, t.tls, node, func(conn *tls.Conn, g Greeting) error {
+	_, err := t.meet(ctx, node, func(conn *tls.Conn, g Greeting) error {
 		if g.Epoch != layout.Epoch {
 			t.estranged(node.ID)
 			return nil

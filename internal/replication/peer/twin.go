@@ -29,7 +29,7 @@ var ErrTwin = errors.New("another process is running as this node, at the node's
 
 // processAt returns the process that answers at a node's address, or zero.
 func (t *Transport) processAt(ctx context.Context, node cluster.Node) uint64 {
-	g, _ := AskGreeting(ctx, t.Dial, t.tls, node)
+	g, _ := t.meet(ctx, node, noReply)
 	return g.Process
 }
 

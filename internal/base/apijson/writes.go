@@ -119,7 +119,8 @@ type Item struct {
 
 var writeOps = map[string]recantpb.Op{"put": recantpb.Op_OP_PUT, "patch": recantpb.Op_OP_PATCH, "delete": recantpb.Op_OP_DELETE}
 
-type itemForm struct {
+// ItemForm is a write that names its own op and key.
+type ItemForm struct {
 	Op             string `json:"op"`
 	Key            string `json:"key"`
 	Actor          name   `json:"actor"`
@@ -127,32 +128,17 @@ type itemForm struct {
 	Write          write  `json:",embed"`
 }
 
-// DecodeItem decodes a write that names its own op and key.
+// DecodeItem decodes an ItemForm.
 func DecodeItem(text []byte) Item {
-	var form itemForm
+	var form ItemForm
 	if err := Decode(text, &form); err != nil {
 		return Item{Key: keyOf(text), Err: err}
 	}
-	return form.item()
+	return form.Item()
 }
 
-// DecodeRow is DecodeItem for a row of an import, which may name a set of rows that go together.
-func DecodeRow(text []byte) (_ Item, together string) {
-	var form struct {
-		Item     itemForm `json:",embed"`
-		Together string   `json:"together"`
-	}
-	if err := Decode(text, &form); err != nil {
-		var set struct {
-			Together string `json:"together"`
-		}
-		_ = json.Unmarshal(text, &set, lenient) // so that the set fails with its row
-		return Item{Key: keyOf(text), Err: err}, set.Together
-	}
-	return form.Item.item(), form.Together
-}
-
-func (form *itemForm) item() Item {
+// Item returns the write that the form stands for.
+func (form *ItemForm) Item() Item {
 	op, ok := writeOps[form.Op]
 	if !ok {
 		return Item{Key: form.Key, Err: recantpb.Invalidf("op is %.40q, and must be put, patch or delete", form.Op)}

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/internal/readable"
+	"github.com/harbor-mutual/recant/internal/tools/intake"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -22,11 +22,11 @@ func rowsOf(t *testing.T, changes []*pb.Change) (rows map[string]*pb.Write, sets
 		t.Fatal(err)
 	}
 	rows, sets = map[string]*pb.Write{}, map[string]string{}
-	for line := range strings.Lines(file.String()) {
-		item, set := apijson.DecodeRow([]byte(line))
-		if rows[item.Key], sets[item.Key] = item.Write, set; item.Err != nil {
-			t.Fatalf("%s: %v", line, item.Err)
+	for row, err := range intake.NewFile(strings.NewReader(file.String()), intake.Options{}).Rows {
+		if err != nil || row.Err != nil {
+			t.Fatalf("line %d of %s: %v, %v", row.Line, &file, err, row.Err)
 		}
+		rows[row.Write.Key], sets[row.Write.Key] = row.Item, row.Together
 	}
 	return rows, sets
 }

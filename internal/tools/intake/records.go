@@ -245,13 +245,29 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		return recantpb.Invalidf(
 			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
 	}
-	item, together := apijson.DecodeRow(text)
+	item, together := decodeItem(text)
 	r.Write.Key, r.Together = item.Key, together
 	if item.Err != nil {
 		return item.Err
 	}
 	r.Item, r.Write = item.Write, writeOf(item.Write, o.Defaults)
 	return cmp.Or(checkSame("run", r.Write.Run, "--run", o.Defaults.Run), checkSame("actor", r.Write.Actor, "--as", o.Defaults.Actor))
+}
+
+// decodeItem reads an item of a batch, which in a file may name a set of rows that go together.
+func decodeItem(text []byte) (_ apijson.Item, together string) {
+	type set struct {
+		Together string `json:"together"`
+	}
+	var row struct {
+		Form apijson.ItemForm `json:",embed"`
+		Set  set              `json:",embed"`
+	}
+	if err := apijson.Decode(text, &row); err != nil {
+		_ = json.Unmarshal(text, &row.Set, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // so that the set fails with its row
+		return apijson.Item{Key: apijson.DecodeItem(text).Key, Err: err}, row.Set.Together
+	}
+	return row.Form.Item(), row.Set.Together
 }
 
 // checkSame refuses a row that a rollback of the import's run or actor would miss.

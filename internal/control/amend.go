@@ -24,7 +24,7 @@ func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, 
 	a.Have = c.host.Layout().Version
 	reply, err := c.amend.Call(ctx, cluster.ControlGroup, a)
 	if err == nil {
-		err = c.adopt(reply)
+		err = c.router.AdoptLayout(reply)
 	}
 	return c.host.Layout(), err
 }

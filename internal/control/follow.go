@@ -11,10 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -28,6 +25,8 @@ const (
 	loadMemory = 10 * time.Minute
 	// A node that cannot reach the control group asks this many others for their layout.
 	consulted = 3
+	// spreadPatience is how long a caller waits for the last node to hear of a layout.
+	spreadPatience = 5 * time.Second
 )
 
 // pulseEvery keeps the control group's leader to 500 pulses a second, however large the cluster.
@@ -164,28 +163,28 @@ func (m *meter) load(work uint64) float64 {
 
 // CatchUpWith takes another node's layout, if that answers and has a newer one.
 func (c *Control) CatchUpWith(ctx context.Context, from cluster.NodeID) {
-	err := c.host.Peers.Call(ctx, from, func(ctx context.Context, conn *grpc.ClientConn) error {
-		reply, err := wire.NewLayoutsClient(conn).Since(ctx, &wire.LayoutVersion{Version: c.host.Layout().Version})
-		if err != nil {
-			return err
-		}
-		return c.adopt(reply)
-	})
+	err := c.host.Peers.Call(ctx, from, c.router.FetchLayout)
 	if err != nil && ctx.Err() == nil {
 		c.host.Log.Debug("could not ask for a newer layout", "error", err)
 	}
 }
 
-func (c *Control) adopt(reply *wire.LayoutChanges) error {
-	var changes cluster.Changes
-	if err := strict.JSON(reply.Json, &changes); err != nil {
-		return err
+// AwaitSpread waits until every member has this node's layout. One that is too slow for that hears with its next call to another.
+func (c *Control) AwaitSpread(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
+	defer cancel()
+	var all sync.WaitGroup
+	defer all.Wait()
+	layout := c.host.Layout()
+	for _, n := range layout.Members() {
+		all.Go(func() {
+			for n.ID != c.host.Self {
+				if version, _ := c.host.Peers.LayoutVersionAt(ctx, n.ID); version >= layout.Version || !wait.Sleep(ctx, stepEvery/4) {
+					return
+				}
+			}
+		})
 	}
-	layout, err := c.host.Layout().With(&changes)
-	if err == nil {
-		c.host.View.Offer(layout)
-	}
-	return err
 }
 
 type layoutServer struct {

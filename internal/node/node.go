@@ -140,6 +140,7 @@ func (p *process) mend(ctx context.Context, err error) (again bool, _ error) {
 func (p *process) withStore(background *budget.Budget, use func(Options, *store.Store) error) (err error) {
 	o, view := p.Options, p.view
 	o.Store.ActiveFormat = func() cluster.Format { return view.Layout().ActiveFormat() }
+	o.Store.OnFormat = view.Shown
 	o.Store.Archive = newArchive(o, view, background)
 	o.Store.Rest = background.Rest
 	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().SeatsOn(p.identity.Self), o.Store)
@@ -169,6 +170,9 @@ func (p *process) runOnce(ctx context.Context, o Options, st *store.Store, backg
 	defer n.backups.Close()
 	defer n.router.Close()
 	defer n.records.Transactions().Close()
+	for _, g := range st.Groups() { // the saved layout may be older than the store, which is by now known to be this node's
+		view.Shown(g.Format())
+	}
 	running.Store(n)
 	return n.run(ctx, ports)
 }

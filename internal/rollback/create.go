@@ -36,7 +36,7 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 	if req.GetDryRun() {
 		rec.PlannedBy = rec.StartedBy
 	}
-	rec.CountsDeleted, rec.Units = s.inFormat3(), &record.Units{SplitLarge: req.GetSplitLargeUnits(), Within: by.Prefixes}
+	rec.Units = &record.Units{SplitLarge: req.GetSplitLargeUnits(), Within: by.Prefixes}
 	err = s.checkAllowed(ctx, by, req, &rec)
 	if by.IdempotencyKey != "" && (err != nil || req.GetSuspendActor()) { // nobody is suspended for a request that has been refused
 		err = s.system.Refuse(ctx, rec.Key(), err)
@@ -144,6 +144,7 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 			return nil, err
 		}
 	}
+	rec.CountsDeleted = s.inFormat3()
 	if !s.inFormat3() || !s.linker.Needed(ctx, &rec) {
 		rec.Units = nil
 	}

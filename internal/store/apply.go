@@ -69,7 +69,9 @@ func (g *Group) Apply(index, term uint64, entry []byte) error {
 	if err := g.appendChanges(steps, lent); err != nil {
 		return g.store.fail(fmt.Errorf("group %d, entry %d: %w", g.id, index, err))
 	}
-	g.publish(steps, Position{index, term, stamp}, formatOf(entry))
+	format := formatOf(entry)
+	g.store.opts.OnFormat(format)
+	g.publish(steps, Position{index, term, stamp}, format)
 	clear(steps)
 	clear(g.terms)
 	g.steps, g.chainRows, g.terms = steps, g.chainRows[:0], g.terms[:0]

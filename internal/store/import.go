@@ -194,6 +194,7 @@ func (g *Group) replace(state *groupState, commit func() error) error {
 	if err := commit(); err != nil {
 		return err
 	}
+	g.store.opts.OnFormat(state.format)
 	for i, col := range g.columns {
 		if err := col.Install(state.columns[i]); err != nil {
 			return err

@@ -27,6 +27,8 @@ type Membership interface {
 	// MarkArchive checks that this node can use a location, and returns the marker that it has left there.
 	MarkArchive(ctx context.Context, location string) (string, error)
 	Finalize(ctx context.Context, format cluster.Format, layoutVersion uint64) error
+	// AwaitSpread waits, for a few seconds at most, until every member has this node's layout.
+	AwaitSpread(ctx context.Context)
 	DeclarePartition(ctx context.Context, prefix string) (recantpb.Partitions, error)
 	Partitions(ctx context.Context) (recantpb.Partitions, error)
 }
@@ -161,8 +163,12 @@ func (s *Service) Finalize(ctx context.Context, c Caller, req *recantpb.Finalize
 			return nil, err
 		}
 		format, err := cluster.CommonFormat(status)
-		if err != nil || uint32(format) <= status.Format {
-			return &recantpb.FinalizeResponse{Format: status.Format}, err
+		if err != nil {
+			return nil, err
+		}
+		defer s.deps.Membership.AwaitSpread(ctx) // an earlier attempt's too
+		if uint32(format) <= status.Format {
+			return &recantpb.FinalizeResponse{Format: status.Format}, nil
 		}
 		w, err := c.systemWrite(clusterKeyPrefix+"format", map[string]cluster.Format{"format": format}, req.Reason)
 		if err != nil {

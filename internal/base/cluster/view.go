@@ -5,6 +5,7 @@ import (
 )
 
 // View holds the newest layout that a node knows. Only layouts that the control group has committed go in.
+// Its format never falls, and may be that of a later layout: see Shown.
 type View struct {
 	current atomic.Pointer[sighting]
 	// Ahead yields nodes that know a newer layout, or may.
@@ -46,10 +47,26 @@ func (v *View) Begin(l *Layout) {
 
 func (v *View) replaceIf(l *Layout, replaces func(old *Layout) bool) {
 	for s := v.current.Load(); replaces(s.layout); s = v.current.Load() {
-		if v.current.CompareAndSwap(s, &sighting{l, make(chan struct{})}) {
+		if v.current.CompareAndSwap(s, &sighting{l.atLeastIn(s.layout.ActiveFormat()), make(chan struct{})}) {
 			close(s.replaced)
 		}
 	}
+}
+
+// Shown makes a format active here, before the node uses an entry or a message that is in it. Either proves that
+// the finalize has been committed, and may come well before the layout that says so.
+func (v *View) Shown(f Format) {
+	for s := v.current.Load(); s.layout.ActiveFormat() < f; s = v.current.Load() {
+		v.replaceIf(s.layout.atLeastIn(f), func(old *Layout) bool { return old == s.layout })
+	}
+}
+
+func (l *Layout) atLeastIn(f Format) *Layout {
+	if l.ActiveFormat() < f {
+		l = new(*l)
+		l.Format = f
+	}
+	return l
 }
 
 // Heard notes the version that another node knows. It never blocks.

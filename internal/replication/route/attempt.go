@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -174,7 +173,7 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, to hop, tasks []*task[Req
 		}
 		return
 	}
-	rt.Clock().Observe(hlc.Timestamp(reply.Clock))
+	rt.hear(reply)
 	rt.host.View.Heard(node, reply.LayoutVersion)
 	for i, part := range reply.Parts {
 		t := tasks[i]
@@ -188,7 +187,8 @@ func (m *Method[Req, Resp]) runOn(ctx context.Context, to hop, tasks []*task[Req
 }
 
 func (m *Method[Req, Resp]) exchange(ctx context.Context, to hop, tasks []*task[Req, Resp]) (reply *wire.Bundle, err error) {
-	call := &wire.Bundle{Method: m.name, Relay: to.relay, Clock: uint64(m.router.Clock().Latest())}
+	call := &wire.Bundle{Method: m.name, Relay: to.relay}
+	m.router.tell(call)
 	for i, t := range tasks {
 		r := m.router.Layout().RangeOf(t.group)
 		part := &wire.Part{Group: uint32(t.group), FirstShard: r.First, LastShard: r.Last, Epoch: r.Epoch, SameBody: repeats(tasks, i, m.shared)}
@@ -206,11 +206,14 @@ func (m *Method[Req, Resp]) exchange(ctx context.Context, to hop, tasks []*task[
 	}
 	err = m.router.host.Peers.Call(ctx, to.node, func(ctx context.Context, conn *grpc.ClientConn) error {
 		if m.allBrief(tasks, call) {
-			if reply, err = m.router.briefCaller(to.node).call(ctx, conn, call); err != nil || !reply.AskAlone {
-				return err
-			}
+			reply, err = m.router.briefCaller(to.node).call(ctx, conn, call)
 		}
-		reply, err = wire.NewRoutingClient(conn).Call(ctx, call)
+		if err == nil && (reply == nil || reply.AskAlone) {
+			reply, err = wire.NewRoutingClient(conn).Call(ctx, call)
+		}
+		if err == nil && m.takesLayout {
+			return m.router.reachLayout(ctx, conn, reply.LayoutVersion)
+		}
 		return err
 	})
 	if err == nil && len(reply.Parts) != len(tasks) {

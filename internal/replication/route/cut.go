@@ -11,6 +11,7 @@ import (
 
 // Now returns a cut: a time at or above `after` and every write that the groups acknowledged before
 // the call. It comes from their logs, so it holds whatever the clocks say. For one that has been split, its heirs answer.
+// From then on this node's layout is as new as their leaders', and so places the keys that they have written.
 func (rt *Router) Now(ctx context.Context, groups []cluster.GroupID, after hlc.Timestamp) (hlc.Timestamp, error) {
 	cut, _, err := rt.askLeaders(ctx, groups, after, false)
 	return cut, err

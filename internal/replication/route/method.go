@@ -63,6 +63,8 @@ type Method[Req, Resp Message] struct {
 	need   func(Req) Need
 	shared func(Req) bool
 	keys   func(Req) []string
+	// takesLayout says that a reply counts only once this node has the layout of the one that gave it.
+	takesLayout bool
 	// A call through a relay takes longer, so each kind has its own pace.
 	directPace, relayedPace pace
 	room                    *requestRoom

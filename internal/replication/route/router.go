@@ -53,6 +53,7 @@ func New(host *replica.Host, directUpTo int) *Router {
 		withheld: func(*replica.Replica, string) error { return nil },
 	}
 	rt.stamp = RegisterInSteps(rt, "route.Stamp", Leader, startStamp).Brief(always)
+	rt.stamp.takesLayout = true
 	rt.barrier = Register(rt, "route.Barrier", Leader, putBarrier).Brief(always)
 	rt.lost = Register(rt, "route.Lost", AnyReplica, rt.serveLoss)
 	host.Peers.Services().RegisterService(rt.describe(), nil)

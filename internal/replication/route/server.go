@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -65,10 +64,11 @@ func (rt *Router) answer(ctx context.Context, decode func(any) error) (*reply, e
 	return reply, nil
 }
 
-// run serves a call, and exchanges clocks with its caller.
+// run serves a call, and exchanges clocks and formats with its caller.
 func (rt *Router) run(ctx context.Context, serve func(context.Context, *wire.Bundle) *reply, call *wire.Bundle) *reply {
-	rt.Clock().Observe(hlc.Timestamp(call.Clock))
+	rt.hear(call)
 	reply := serve(ctx, call)
-	reply.Clock, reply.LayoutVersion = uint64(rt.Clock().Latest()), rt.Layout().Version
+	rt.tell(&reply.Bundle)
+	reply.LayoutVersion = rt.Layout().Version
 	return reply
 }

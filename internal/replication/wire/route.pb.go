@@ -31,6 +31,8 @@ type Bundle struct {
 	LayoutVersion uint64 `protobuf:"varint,4,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	// In a call: the receiver passes the parts on to their groups, and gathers the answers.
 	Relay bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Since format 4: the sender's active format.
+	Format uint32 `protobuf:"varint,6,opt,name=format,proto3" json:"format,omitempty"`
 	// On a stream: pairs a reply with its call.
 	Id uint64 `protobuf:"varint,20,opt,name=id,proto3" json:"id,omitempty"`
 	// In a reply on a stream: nothing was changed, and the caller is to use Call.
@@ -102,6 +104,13 @@ func (x *Bundle) GetRelay() bool {
 		return x.Relay
 	}
 	return false
+}
+
+func (x *Bundle) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 func (x *Bundle) GetId() uint64 {
@@ -470,13 +479,14 @@ var File_internal_replication_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"%internal/replication/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xc9\x01\n" +
+	"%internal/replication/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xe1\x01\n" +
 	"\x06Bundle\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12'\n" +
 	"\x05parts\x18\x03 \x03(\v2\x11.recant.wire.PartR\x05parts\x12%\n" +
 	"\x0elayout_version\x18\x04 \x01(\x04R\rlayoutVersion\x12\x14\n" +
-	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x0e\n" +
+	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x16\n" +
+	"\x06format\x18\x06 \x01(\rR\x06format\x12\x0e\n" +
 	"\x02id\x18\x14 \x01(\x04R\x02id\x12\x1b\n" +
 	"\task_alone\x18\x15 \x01(\bR\baskAlone\"\x81\x02\n" +
 	"\x04Part\x12\x14\n" +

@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+)
+
+func TestARepairKeepsALinkedRecordDeleted(t *testing.T) {
+	withDerivedPairs(t, 1, func(f *firm, id string, pairs [][]client.Ref) {
+		ctx, gone := f.t.Context(), client.Write{Op: client.OpDelete, Key: pairs[0][1].Key, IfVersion: pairs[0][1].Version}
+		deleted := f.client.Write(ctx, []client.Write{gone})[0]
+		f.must(deleted.Err)
+		gone.IfVersion, gone.Resolves = deleted.Version, id
+		made, err := f.client.Commit(ctx, client.Transaction{Writes: append(putsOver(pairs[0][0]), gone)})
+		f.must(err)
+		if open := f.openKeys(id); open != nil {
+			f.t.Errorf("%q are open", open)
+		}
+		gone.IfVersion = made.Versions[1]
+		if err := f.client.Write(ctx, []client.Write{gone})[0].Err; client.CodeOf(err) != client.CodeNotFound {
+			f.t.Errorf("with nothing left to settle, the delete got %v", err)
+		}
+	})
+}

@@ -22,8 +22,9 @@ func (c Caller) ruleFor(r rule, onlyResolves func() bool) rule {
 
 func hasResolves(w *recantpb.Write) bool { return w.GetResolves() != "" }
 
+// allResolve passes over an item with no op, which stands for one that could not be decoded, and is refused by itself.
 func allResolve(writes []*recantpb.Write) bool {
-	return slices.ContainsFunc(writes, hasResolves) && !slices.ContainsFunc(writes, func(w *recantpb.Write) bool { return w != nil && w.Resolves == "" })
+	return slices.ContainsFunc(writes, hasResolves) && !slices.ContainsFunc(writes, func(w *recantpb.Write) bool { return w.GetOp() != 0 && w.Resolves == "" })
 }
 
 func allTransactionsResolve(all []*recantpb.TransactRequest) bool {

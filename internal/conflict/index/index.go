@@ -31,6 +31,7 @@ import (
 type Index struct {
 	rt     *route.Router
 	budget *budget.Budget
+	merges func(*pb.Scope) Merges
 
 	states term.Local[state]
 	// lookingUp holds a token for each read that is looking up marks that found no room. That can go on

@@ -22,8 +22,9 @@ type View struct {
 	AsOf    trace.Moment
 	Filter  review.Filter
 
-	state *state
-	rows  trace.Rows
+	state  *state
+	rows   trace.Rows
+	merges Merges
 	// headsAdvanced is set at the first profile. Most pages need none.
 	headsAdvanced bool
 }
@@ -42,7 +43,7 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 	if err != nil {
 		return nil, err
 	}
-	return &View{Reader: e, Replica: r, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st, rows: rows}, nil
+	return &View{Reader: e, Replica: r, Pass: scope.GetPass(), AsOf: asOf, Filter: review.NewFilter(scope.GetFilter()), state: st, rows: rows, merges: s.merges(scope)}, nil
 }
 
 // Keys yields, in order, the listed keys that have the filter's prefix, among a few others.
@@ -110,6 +111,15 @@ func (d *View) profile(h *trace.History, conflict *recantpb.Conflict, needsMerge
 		return nil, err
 	}
 	c := d.CaseAt(h, conflict, head)
+	p, err := d.ownProfile(c, needsMerge)
+	if err != nil || !needsMerge {
+		return p, err
+	}
+	return d.withItsSet(c, p)
+}
+
+// ownProfile goes by the key's history alone.
+func (d *View) ownProfile(c review.Case, needsMerge bool) (*review.Profile, error) {
 	if p := d.state.profiles.Get(d.Pass.GetId(), c); p != nil {
 		return p, nil
 	}

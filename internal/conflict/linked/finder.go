@@ -12,6 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Finder is one node's way to ask about linked conflicts, and to answer.
@@ -27,6 +28,7 @@ type Finder struct {
 func New(rt *route.Router, b *budget.Budget, indexes *index.Index, history *lookup.Lookup) *Finder {
 	f := &Finder{rt: rt, budget: b, index: indexes, lookup: history}
 	f.examine = route.Register(rt, "rollback.examine", route.Leader, f.handleExamine).ByKeys((*pb.ExamineRequest).GetKeys)
+	indexes.AskAboutMerges(f.Merges)
 	return f
 }
 
@@ -132,6 +134,9 @@ func (x *examiner) examine(e *pb.Examined) error {
 	}
 	if x.req.GetPurpose() == pb.ExamineRequest_REVIEW {
 		found, err := x.Analyze(c)
+		if err == nil && x.req.GetAction() == recantpb.ResolveAction_RESOLVE_ACTION_MERGE {
+			err = found.Undecided
+		}
 		if err == nil {
 			e.Actors, e.Fields, e.NoMerge = found.Actors, found.Fields, found.NoMerge
 		}

@@ -92,7 +92,21 @@ func (s *Lists) addLinked(ctx context.Context, scope *pb.Scope, d *recantpb.Conf
 	}
 	n := recantpb.Fitting(d.Linked, linkedBytes)
 	d.Linked, d.MoreLinked, d.NoRestore = d.Linked[:n], set.TooLarge || n < len(d.Linked), set.Obstacle()
+	if len(set.Keys) > 1 || d.NoRestore != "" {
+		s.judgeMerge(ctx, scope, d)
+	}
 	return nil
+}
+
+// judgeMerge withdraws the offer of a merge that linked conflicts stand in the way of. The merged value stays, for a merge alone.
+func (s *Lists) judgeMerge(ctx context.Context, scope *pb.Scope, d *recantpb.ConflictDetail) {
+	if !s.linked.Possible() || d.GetNoMerge() != "" {
+		return
+	}
+	var err error
+	if d.NoMerge, err = s.linked.Merges(scope).NoMerge(ctx, d.GetConflict().GetKey(), nil); err != nil { // the other actions may not need what is away
+		d.NoMerge = "the conflicts that may be linked to it cannot be read now"
+	}
 }
 
 // entryOf returns what the trace knows of a key, which must be in the list.

@@ -31,7 +31,7 @@ func (s *Lists) withValues(ctx context.Context, by records.Author, l *Position, 
 		for i, c := range some {
 			if recantpb.Within(by.Prefixes, c.GetKey()) {
 				reads.Go(func() (err error) {
-					some[i], err = s.valuesOf(ctx, l, c, by.Caller())
+					some[i], err = s.valuesOf(ctx, l, c, by)
 					return err
 				})
 			}
@@ -49,14 +49,18 @@ func (s *Lists) withValues(ctx context.Context, by records.Author, l *Position, 
 	return page, next, nil
 }
 
-func (s *Lists) valuesOf(ctx context.Context, l *Position, c *recantpb.Conflict, caller string) (*recantpb.Conflict, error) {
+func (s *Lists) valuesOf(ctx context.Context, l *Position, c *recantpb.Conflict, by records.Author) (*recantpb.Conflict, error) {
 	entry, err := s.entryOf(ctx, l, c.GetKey())
 	if err != nil {
 		return nil, err
 	}
-	d, err := s.detail.CallFor(ctx, c.GetKey(), &pb.DetailRequest{Targets: l.Record.Targets(), AsOf: uint64(l.At.AsOf), Entry: entry, Caller: caller})
+	d, err := s.detail.CallFor(ctx, c.GetKey(), &pb.DetailRequest{Targets: l.Record.Targets(), AsOf: uint64(l.At.AsOf), Entry: entry, Caller: by.Caller()})
+	if err != nil {
+		return nil, err
+	}
+	s.judgeMerge(ctx, l.Scope(nil, by), d)
 	return &recantpb.Conflict{
 		Key: c.GetKey(), Kind: c.GetKind(), State: c.GetState(), Because: c.GetBecause(),
 		Before: d.GetBefore(), Current: d.GetCurrent(), Bad: d.GetBad(), Merged: d.GetMerged(), NoMerge: d.GetNoMerge(),
-	}, err
+	}, nil
 }

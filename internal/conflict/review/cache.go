@@ -2,6 +2,7 @@ package review
 
 import (
 	"encoding/binary"
+	"strconv"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -44,7 +45,7 @@ func (p *Profile) appendTo(buf []byte) []byte {
 			buf = append(binary.AppendUvarint(buf, uint64(len(name))), name...)
 		}
 	}
-	return append(buf, p.NoMerge...)
+	return append(strconv.AppendBool(buf, p.MayBeLinked), p.NoMerge...)
 }
 
 // Get returns the profile of a rollback's conflict, or nil.

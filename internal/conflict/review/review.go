@@ -43,6 +43,8 @@ type Profile struct {
 	TargetFields   []string
 	// NoMerge says why merge is not offered, and is empty if it is.
 	NoMerge string
+	// MayBeLinked is false if a merge is sure to take back no part of a transaction.
+	MayBeLinked bool
 }
 
 // Findings is the result of reading one conflict's history.

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -31,10 +30,9 @@ const (
 	// sampledKeys will nearly always show a field that one target in a thousand changed.
 	sampledKeys       = 5000
 	samplesPerOutcome = 5
-	// A sample has at most this many differences, and those that fit in sampleBytes.
-	sampleDifferences = 20
-	sampleBytes       = 32 << 10
-	previewNames      = 100
+	// sampleBytes is the room for one sample's differences.
+	sampleBytes  = 32 << 10
+	previewNames = 100
 	// talliedBytes of names are counted apart, in a group's reply and in all of them together.
 	talliedBytes = 2 << 20
 	// nearChanges is how far back from the cut a key's newest target is sought. Failing that, its first will do.
@@ -248,16 +246,7 @@ func (s sampler) sample(key string) (*recantpb.Sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	sample, room := &recantpb.Sample{Key: key, Version: uint64(c.Version), Actor: c.Actor}, sampleBytes
-	for leaf := range leaves {
-		d := &recantpb.Difference{Field: review.FieldName(leaf), Before: leaf.Before, After: leaf.After}
-		if size := d.SizeVT(); size <= room {
-			d.Before, d.After = bytes.Clone(d.Before), bytes.Clone(d.After) // so as not to hold the whole values
-			sample.Differences, room = append(sample.Differences, d), room-size
-		}
-		if len(sample.Differences) == sampleDifferences {
-			break
-		}
-	}
+	sample := &recantpb.Sample{Key: key, Version: uint64(c.Version), Actor: c.Actor}
+	sample.Differences, _ = review.Differences(leaves, sampleBytes)
 	return sample, nil
 }

@@ -123,7 +123,7 @@ func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 		rows = append(rows, []string{"Built on", readable.Ref(conflict.GetBecause())})
 	}
 	merged := readable.Value(d.Merged, tableValueChars)
-	if len(d.Merged) == 0 && (d.NoMerge != "" || d.Bad == nil) { // otherwise a merge deletes the record
+	if d.NoMerge != "" || len(d.Merged) == 0 && d.Bad == nil { // otherwise a merge deletes the record
 		merged = "not offered: " + d.NoMerge
 	}
 	rows = append(rows,
@@ -143,7 +143,7 @@ func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 	} else {
 		rows = append(rows, []string{"Before to current", differences(before, current)})
 	}
-	if len(d.Merged) > 0 {
+	if len(d.Merged) > 0 && d.NoMerge == "" {
 		rows = append(rows, []string{"Current to merged", differences(current, d.Merged)})
 	}
 	a.printTable(rows)
@@ -159,6 +159,10 @@ func (a *app) printLinked(d *recantpb.ConflictDetail) {
 	}
 	a.printf("\nSettled together with%s:\n", map[bool]string{true: " these, and more"}[d.MoreLinked])
 	a.printTable(rows)
+	a.printf("A merge settles only those that share a target's transaction. It, or a restore, can delete a record that did not exist before.\n")
+	if d.MoreLinked {
+		a.printf("Past a unit's limits, keep settles only this key.\n")
+	}
 }
 
 // conflictFilterFlags adds the flags that pick conflicts.

@@ -387,6 +387,8 @@ paths:
       summary: Read one conflict with its values
       description: Clients resolve the keys `.` and `..` in a path. For those, leave the key out of the path and give it in the query, as in `/conflicts/?key=..`.
       parameters:
+        - $ref: "#/components/parameters/action"
+        - $ref: "#/components/parameters/others"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -1125,6 +1127,8 @@ components:
     later_actor: {name: actor, in: query, schema: {type: array, items: {type: string}}, description: "`(none)` stands for an empty list."}
     field: {name: field, in: query, schema: {type: array, items: {type: string}}, description: "`(none)` stands for an empty list."}
     match: {name: match, in: query, schema: {$ref: "#/components/schemas/Match"}}
+    action: {name: action, in: query, schema: {type: string, enum: [keep, restore, merge, set]}, description: "Asks for a forecast of what this does to the linked conflicts."}
+    others: {name: others, in: query, schema: {type: string, enum: [keep, restore, merge]}, description: "With the action set, as in a resolve."}
     mergeable: {name: mergeable, in: query, schema: {type: boolean}}
     by: {name: by, in: query, schema: {type: string}, description: "Any of kind, state, prefix, actors, fields, target_fields and mergeable, with commas between them."}
 
@@ -1620,6 +1624,7 @@ components:
       properties:
         key: {$ref: "#/components/schemas/Key"}
         outcome: {$ref: "#/components/schemas/Outcome"}
+        deleted: {type: boolean, description: "The revert deletes the record."}
     KeyOutcomes:
       type: object
       required: [keys]
@@ -1675,6 +1680,23 @@ components:
         linked: {type: array, items: {$ref: "#/components/schemas/LinkedConflict"}}
         more_linked: {type: boolean}
         no_restore: {type: string}
+        forecast: {$ref: "#/components/schemas/Forecast"}
+    Forecast:
+      type: object
+      required: [settles, deletes]
+      properties:
+        refusal: {type: string}
+        settles: {type: integer}
+        deletes: {type: integer}
+        records: {type: array, items: {$ref: "#/components/schemas/RecordFate"}}
+    RecordFate:
+      type: object
+      required: [key, fate]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        fate: {type: string, enum: [kept, changed, deleted]}
+        differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
+        omitted: {type: integer}
     LinkedConflict:
       type: object
       required: [key, kind, version]

@@ -23,7 +23,7 @@ func TestLinkedConflictsAreShownAndSettledTogether(t *testing.T) {
 	b.open("rollback?id=" + id)
 	b.see("1, in 1 unit", "with 1 linked")
 	b.open("conflict?id=" + id + "&key=ledger/1")
-	b.see("could not be undone whole", "Settled together with", "account/bob", "phone")
+	b.see("could not be undone whole", "Linked by transactions to", "account/bob", "phone")
 	b.press("Restore…")
 	b.see("This erases later work in linked records")
 	b.press("Restore")

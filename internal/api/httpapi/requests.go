@@ -52,7 +52,11 @@ func (in *input) conflictKey() string {
 }
 
 func conflictRequest(in *input) *recantpb.GetConflictRequest {
-	return &recantpb.GetConflictRequest{Id: in.id, Key: in.conflictKey(), Limit: in.query.limit(), Cursor: in.query.text("cursor")}
+	q := &in.query
+	return &recantpb.GetConflictRequest{
+		Id: in.id, Key: in.conflictKey(), Limit: q.limit(), Cursor: q.text("cursor"),
+		Action: enum[recantpb.ResolveAction](q, "action"), Others: enum[recantpb.ResolveAction](q, "others"),
+	}
 }
 
 func suspensionRequest(suspended bool) func(*input) (*recantpb.SetSuspensionRequest, error) {

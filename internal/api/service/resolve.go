@@ -103,6 +103,12 @@ func checkResolveAction(action recantpb.ResolveAction) error {
 	return cmp.Or(require(action != 0, "the action must be keep, restore, merge or set"), checkEnum("action", action, recantpb.ResolveAction_name))
 }
 
+func checkOthers(others, action recantpb.ResolveAction, alone bool) error {
+	return cmp.Or(
+		checkEnum("others", others, recantpb.ResolveAction_name),
+		require(others == 0 || action == setValue && others != setValue && !alone, "others is keep, restore or merge, and is only for a set that is not alone"))
+}
+
 // Resolve settles one conflict, and those linked to it.
 func (s *Service) Resolve(ctx context.Context, c Caller, req *recantpb.ResolveRequest) (*recantpb.Ref, error) {
 	return serve(ctx, s, c, rule{name: "resolve", anyOf: resolvers, changes: true}, func() (*recantpb.Ref, error) {
@@ -110,8 +116,7 @@ func (s *Service) Resolve(ctx context.Context, c Caller, req *recantpb.ResolveRe
 			checkRollbackID(req.Id), c.checkKey(req.Key), checkResolveAction(req.Action), checkReason(req.Reason),
 			require(req.IfVersion != 0, "a resolve needs if_version: the current version that you looked at"),
 			require((req.Action == setValue) == (len(req.Value) > 0), `set needs "value", and no other action takes one`),
-			checkEnum("others", req.Others, recantpb.ResolveAction_name),
-			require(req.Others == 0 || req.Action == setValue && req.Others != setValue && !req.Alone, "others is keep, restore or merge, and is only for a set that is not alone"))
+			checkOthers(req.Others, req.Action, req.Alone))
 		if err == nil && req.Action == setValue {
 			req.Value, err = jsondoc.Compact(req.Value)
 		}

@@ -134,7 +134,8 @@ func keyOutcomeForm(k *recantpb.KeyOutcome) any {
 	return struct {
 		Key     string `json:"key"`
 		Outcome string `json:"outcome"`
-	}{k.Key, Name(k.Outcome)}
+		Deleted bool   `json:"deleted,omitzero"`
+	}{k.Key, Name(k.Outcome), k.Deleted}
 }
 
 func keyOutcomesForm(r *recantpb.ListRollbackKeysResponse) any {
@@ -199,13 +200,35 @@ func conflictDetailForm(d *recantpb.ConflictDetail) any {
 		Linked        []any              `json:"linked,omitempty"`
 		MoreLinked    bool               `json:"more_linked,omitzero"`
 		NoRestore     string             `json:"no_restore,omitzero"`
+		Forecast      any                `json:"forecast,omitzero"`
 		Cursor        string             `json:"cursor,omitzero"`
 	}{
 		version(d.AsOf), conflictForm(d.Conflict), d.Changes,
 		valuesOf(d.Before, d.Current, d.Bad, d.Merged, d.NoMerge), d.Current.GetOpenConflicts(),
 		involved{d.Actors, d.Fields, d.TargetFields},
-		mapped(d.Linked, linkedForm), d.MoreLinked, d.NoRestore, d.Cursor,
+		mapped(d.Linked, linkedForm), d.MoreLinked, d.NoRestore, forecastForm(d.Forecast), d.Cursor,
 	}
+}
+
+func forecastForm(f *recantpb.Forecast) any {
+	if f == nil {
+		return nil
+	}
+	return struct {
+		Refusal string `json:"refusal,omitzero"`
+		Settles uint32 `json:"settles"`
+		Deletes uint32 `json:"deletes"`
+		Records []any  `json:"records,omitempty"`
+	}{f.Refusal, f.Settles, f.Deletes, mapped(f.Records, fateForm)}
+}
+
+func fateForm(r *recantpb.RecordFate) any {
+	return struct {
+		Key         string                 `json:"key"`
+		Fate        string                 `json:"fate"`
+		Differences []*recantpb.Difference `json:"differences,omitempty"`
+		Omitted     uint32                 `json:"omitted,omitzero"`
+	}{r.Key, Name(r.Fate), r.Differences, r.Omitted}
 }
 
 func linkedForm(c *recantpb.LinkedConflict) any {

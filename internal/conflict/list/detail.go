@@ -20,8 +20,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// GetConflict returns one entry of the conflict list, with a page of its flagged changes.
-func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantpb.GetConflictRequest) (*recantpb.ConflictDetail, error) {
+// Detail returns one entry of the conflict list, with a page of its flagged changes. extend may add to a first page before those fill it.
+func (s *Lists) Detail(ctx context.Context, by records.Author, req *recantpb.GetConflictRequest, extend func(*Position, *recantpb.ConflictDetail) error) (*recantpb.ConflictDetail, error) {
 	key := req.GetKey()
 	if err := recantpb.CheckText("key", key, recantpb.MaxKeyBytes); err != nil {
 		return nil, err
@@ -47,6 +47,9 @@ func (s *Lists) GetConflict(ctx context.Context, by records.Author, req *recantp
 	}
 	if req.GetCursor() == "" {
 		if err := s.addLinked(ctx, l.Scope(nil, by), detail); err != nil {
+			return nil, err
+		}
+		if err := extend(l, detail); err != nil {
 			return nil, err
 		}
 	}

@@ -64,3 +64,12 @@ func (s *Lists) valuesOf(ctx context.Context, l *Position, c *recantpb.Conflict,
 		Before: d.GetBefore(), Current: d.GetCurrent(), Bad: d.GetBad(), Merged: d.GetMerged(), NoMerge: d.GetNoMerge(),
 	}, nil
 }
+
+// ValueAt returns a key's value at a moment, or nil if it had none.
+func (s *Lists) ValueAt(ctx context.Context, key string, asOf uint64) ([]byte, error) {
+	read, err := s.records.Read(ctx, 0, &recantpb.ReadRequest{Keys: []string{key}, AsOf: asOf})
+	if err != nil || len(read.Records[0].GetValue()) == 0 {
+		return nil, err
+	}
+	return read.Records[0].GetValue(), nil
+}

@@ -51,7 +51,7 @@ func newAnalysis(f *Findings, c Case, b *Buffers) *analysis {
 	if f.line.hasResolve() {
 		a.held = map[heldValue]bool{}
 	}
-	f.MayBeLinked = !f.line.holds(c.Onset) || f.line.hasResolve() || slices.ContainsFunc(f.line.links, func(k link) bool { return k.target && k.member.Of > 0 })
+	f.MayBeLinked = !f.line.holds(c.Onset) || slices.ContainsFunc(f.line.links, func(k link) bool { return k.target && k.member.Of > 0 })
 	hasTarget := c.GetState() == recantpb.ConflictState_CONFLICT_STATE_OPEN && slices.ContainsFunc(f.line.links, func(k link) bool { return k.target })
 	switch {
 	case !hasTarget && c.GetKind() != recantpb.ConflictKind_CONFLICT_KIND_EDITED:

@@ -143,6 +143,16 @@ func (h *History) Outcome(asOf hlc.Timestamp) recantpb.Outcome {
 	}
 }
 
+// RevertedAt returns when the key got the outcome reverted, or zero.
+func (h *History) RevertedAt() hlc.Timestamp {
+	for _, s := range h.spans {
+		if s.state.has(reverted) {
+			return s.from
+		}
+	}
+	return 0
+}
+
 // Conflict returns the key's entry in the conflict list at a moment, or nil if it has none.
 func (h *History) Conflict(asOf hlc.Timestamp) *recantpb.Conflict {
 	now := h.at(asOf)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -122,12 +123,19 @@ func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb
 	job := s.budget.StartPage(budget.ListingOf("outcomes of "+req.GetPass().GetId(), req.GetAsOf()), budget.Export, req.GetCaller())
 	defer job.Pause()
 	resp := &pb.OutcomesResponse{}
+	var reverted []revertedKey
 	resp.Next, err = readPage(ctx, job, rows, "", req.GetFrom(), moment, req.GetLimit(), func(h *trace.History) int {
 		if outcome := h.Outcome(moment.For(h.Key)); outcome != 0 && fanout.Admits(req.GetOutcome(), outcome) {
-			resp.Keys = append(resp.Keys, &recantpb.KeyOutcome{Key: h.Key, Outcome: outcome})
+			row := &recantpb.KeyOutcome{Key: h.Key, Outcome: outcome}
+			if resp.Keys = append(resp.Keys, row); outcome == recantpb.Outcome_OUTCOME_REVERTED {
+				reverted = append(reverted, revertedKey{row, h.RevertedAt()})
+			}
 		}
 		return len(resp.Keys)
 	})
+	if err == nil && s.rt.Layout().ActiveFormat() >= cluster.Format4 {
+		err = markDeleted(ctx, job, r.Store(), req.GetPass(), reverted)
+	}
 	return resp, err
 }
 

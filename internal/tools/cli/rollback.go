@@ -203,6 +203,14 @@ func (a *app) rollbackKeysCommand() *cobra.Command {
 	enumFlag(cmd.Flags(), &req.Outcome, "outcome", "only keys with this `outcome`: reverted, conflict or already_undone")
 	options := listFlags(cmd)
 	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		status, err := c.Service().GetRollback(ctx, &recantpb.GetRollbackRequest{Id: args[0]})
+		if err != nil {
+			return err
+		}
+		columns := []string{"key", "outcome", "deleted"}
+		if status.Counts != nil && status.Counts.GetDeleted() == 0 && status.ShardsDone == status.Shards {
+			columns = columns[:2]
+		}
 		return printList(a, options, list[*recantpb.KeyOutcome]{
 			name: "keys",
 			fetch: func(cursor string, limit uint32) (page[*recantpb.KeyOutcome], error) {
@@ -210,8 +218,10 @@ func (a *app) rollbackKeysCommand() *cobra.Command {
 				reply, err := c.Service().ListRollbackKeys(ctx, &req)
 				return page[*recantpb.KeyOutcome]{rows: reply.GetKeys(), cursor: reply.GetCursor()}, err
 			},
-			columns: []string{"key", "outcome"},
-			cells:   func(k *recantpb.KeyOutcome) []string { return []string{k.Key, apijson.Name(k.Outcome)} },
+			columns: columns,
+			cells: func(k *recantpb.KeyOutcome) []string {
+				return []string{k.Key, apijson.Name(k.Outcome), map[bool]string{true: "deleted"}[k.Deleted]}[:len(columns)]
+			},
 		})
 	})
 }

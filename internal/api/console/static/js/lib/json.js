@@ -125,6 +125,37 @@ export function typedDoc(text) {
   return new Doc(text.replace(/("[^"\\]*(?:\\.[^"\\]*)*")|\s+/g, '$1'));
 }
 
+const MOST_VALUE_BYTES = 1 << 20;
+const MOST_DEPTH = 100;
+
+/** Throws if a node would refuse a Doc as a record's value. Those are stricter than JSON.parse. */
+export function checkValue({ text }) {
+  const size = new TextEncoder().encode(text).length;
+  if (size > MOST_VALUE_BYTES) throw new Error(`The value is ${size} bytes, and the limit is ${MOST_VALUE_BYTES}.`);
+  const names = []; // of each object or array that is open
+  for (let i = 0; i < text.length; i++) {
+    if ('{['.includes(text[i]) && names.push(new Set()) > MOST_DEPTH) throw new Error(`The value is nested more than ${MOST_DEPTH} levels deep.`);
+    if ('}]'.includes(text[i])) names.pop();
+    if (text[i] !== '"') continue;
+    const end = stringEnd(text, i);
+    const string = JSON.parse(text.slice(i, end));
+    if (!string.isWellFormed()) throw new Error('A string has half of a surrogate pair.');
+    if (text[end] === ':') addOnce(names.at(-1), string);
+    i = end - 1;
+  }
+}
+
+function addOnce(names, name) {
+  if (names.has(name)) throw new Error(`The name ${JSON.stringify(name)} is given twice.`);
+  return names.add(name);
+}
+
+/** Like a Doc's members(), which would keep only the last of two with one name. This throws instead. */
+export function distinctMembers(doc) {
+  if (doc.text[0] === '{') items(doc.text).reduce((names, member) => addOnce(names, splitMember(member)[0]), new Set());
+  return doc.members();
+}
+
 /**
  * Lines up several versions of a record, leaf by leaf. Each row has a leaf's name, as the API writes it, and that leaf
  * in each version. Arrays are leaves, as they are for a merge.

@@ -25,6 +25,13 @@ export const whyNot = (role) => !hasRole(role) && `Needs a token with the ${role
 /** The same, for what an operator does to every key. */
 export const whyNotOperator = () => whyNot('operator') || (!fromProvider() && claims()?.prefixes && 'Needs a token that is not limited to key prefixes');
 
+/** If the token may see only some of the keys under a prefix, the prefixes of those, none of which holds another. */
+export function prefixesWithin(wanted = '') {
+  const all = [...new Set(fromProvider() ? [] : claims()?.prefixes)].sort();
+  const within = all.filter((prefix) => prefix.startsWith(wanted) && !all.some((other) => other !== prefix && prefix.startsWith(other)));
+  return within.length > 0 && within[0] !== wanted ? within : undefined;
+}
+
 export function signIn(jwt) {
   sessionStorage.setItem(STORED, jwt);
 }

@@ -6,11 +6,12 @@ import { fieldLabel, plural } from '../lib/format.js';
 import { typedDoc } from '../lib/json.js';
 import { href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
-import { fetchChanges, runLink, versionLink } from '../ui/changes.js';
+import { changeTime, fetchChanges, runLink, versionLink } from '../ui/changes.js';
 import { dialog } from '../ui/dialog.js';
 import { load, paged } from '../ui/load.js';
-import { actions, actor, badge, button, card, checkbox, choice, facts, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
+import { actions, actor, badge, button, card, choice, facts, field, notice, recordLink, table, time, toast } from '../ui/parts.js';
 import { briefFields, sideBySide } from '../ui/values.js';
+import { isLinked, linkedOutcome, linkedTable, movedSince } from './linked.js';
 import { rollbackHeading, stateBadge, statusOf, undoneNotice, whyNoResolve } from './rollback.js';
 
 const KINDS = {
@@ -39,35 +40,54 @@ export function conflictPage({ id = '', key = '' }) {
 }
 
 /** A browser would resolve the keys . and .. in a path. */
-function fetchAbout(id, what, key, cursor) {
+function fetchAbout(id, what, key, params) {
   const dots = key === '.' || key === '..';
-  return api.get(api.path`/v1/rollbacks/${id}/${what}/${dots ? '' : key}`, { key: dots ? key : undefined, limit: 20, cursor });
+  return api.get(api.path`/v1/rollbacks/${id}/${what}/${dots ? '' : key}`, { key: dots ? key : undefined, limit: 20, ...params });
 }
 
-/** status is a promise of the rollback's. onResolved runs once an attempt here is known to have left the conflict resolved. */
+/** status is a promise of the rollback's. onResolved(keys) runs once an attempt here is known to have settled the conflict, with all the keys that it settled. */
 export function conflictDetail(id, key, status, onResolved) {
-  const fetchPage = (cursor) => fetchAbout(id, 'conflicts', key, cursor);
-  let state;
-  const tried = async (done) => {
+  const fetchPage = (cursor) => fetchAbout(id, 'conflicts', key, { cursor });
+  let state, first;
+  const tried = async (done, others) => {
     const reloaded = region.reload();
     if (!done) await reloaded;
-    if (done || state === 'resolved') onResolved?.();
+    if (done || state === 'resolved') onResolved?.([key, ...(done ? others : await resolvedAmong(id, first.linked))]);
   };
   const region = load(async () => {
     const [conflict, rollback] = await Promise.all([fetchPage(), status]);
     state = conflict.state;
+    const moved = movedSince((first ??= conflict), conflict);
     return [
       state === 'open' && undoneNotice(rollback),
+      moved.length > 0 && await movedCards(id, moved),
       card([recordLink(key), badge(conflict.kind), badge(state)],
         [h('p.caption', KINDS[conflict.kind]), comparison(conflict), state === 'open' && choices(id, conflict, whyNoResolve(rollback), tried)]),
-      isLinked(conflict) && card('Settled together with', linkedTable(id, conflict)),
+      (conflict.linked || conflict.more_linked) && card('Linked by transactions to', linkedTable(id, conflict)),
       state === 'resolved' && hasRole('auditor') && load(() => settlement(id, key), null),
       card('Later changes', paged('changes', async (cursor) => (cursor ? fetchPage(cursor) : conflict), laterChanges, h('p.caption', 'None'))),
       conflict.because && card('The path back to the bad change',
-        paged('steps', (cursor) => fetchAbout(id, 'path', key, cursor), path, h('p.caption', 'None'))),
+        paged('steps', (cursor) => fetchAbout(id, 'path', key, { cursor }), path, h('p.caption', 'None'))),
     ];
   });
   return region;
+}
+
+/** For a conflict that was found resolved after a failed attempt, which may or may not be what settled it. Review's page has 100 rows. */
+async function resolvedAmong(id, linked = []) {
+  const found = await Promise.allSettled(linked.slice(0, 100).map(({ key }) => fetchAbout(id, 'conflicts', key)));
+  return found.filter(({ value }) => value?.state === 'resolved').map(({ value }) => value.key);
+}
+
+const MOVED_SHOWN = 5;
+
+/** What has happened to linked records since the page was first drawn, which their rows alone would not tell. */
+async function movedCards(id, keys) {
+  const conflicts = await Promise.all(keys.slice(0, MOVED_SHOWN).map((key) => fetchAbout(id, 'conflicts', key)));
+  return [
+    notice('warn', `${plural(keys.length, 'linked record')} changed since you first looked`, h('p', h('span.terms', keys.map((key) => recordLink(key))))),
+    conflicts.map((conflict) => card([h('span.mono', conflict.key), 'as it is now'], comparison(conflict))),
+  ];
 }
 
 /** Who settled a conflict, why, and what that did to the record. */
@@ -79,7 +99,7 @@ async function settlement(id, key) {
     resolve = page.changes.findLast(({ op }) => op === 'resolve') ?? resolve;
   } while (page.cursor);
   return card('How it was settled', !resolve ? h('p.caption', 'Another rollback undid the changes in question.') : facts([
-    ['Settled by', actor(resolve)], ['Time (UTC)', time(resolve.version)], ['Reason', resolve.reason], ['In bulk', resolve.run && runLink(resolve.run)],
+    ['Settled by', actor(resolve)], ['Time (UTC)', changeTime(resolve)], ['Reason', resolve.reason], ['In bulk', resolve.run && runLink(resolve.run)],
     ['Effect', resolve.fields || resolve.fields_omitted ? briefFields(resolve, { lines: 12, chars: 140 }) : 'Kept the value'],
   ]));
 }
@@ -89,33 +109,8 @@ function comparison(conflict) {
   return sideBySide([column('Before', 'before'), conflict.bad_version && column('Bad', 'bad', 'bad'), column('Current', 'current', 'busy')].filter(Boolean));
 }
 
-const isLinked = (conflict) => Boolean(conflict.linked || conflict.more_linked);
-
-const linkedTable = (id, { linked = [], more_linked: more }) => [
-  table([
-    { title: 'Key', cell: ({ key }) => h('a.mono', { href: href('conflict', { id, key }) }, key) },
-    { title: 'Kind', cell: ({ kind }) => badge(kind), style: 'tight' },
-    { title: 'Later changes by', cell: ({ actors = [] }) => h('bdi', actors.join(', ')), style: 'name' },
-    { title: 'To the fields', cell: ({ fields = [] }) => fields.length > 0 && h('code', fields.map(fieldLabel).join(', ')) },
-  ], linked),
-  more && h('p.caption', 'There are more than these.'),
-];
-
-/** What an action does to the other records of the conflict's transactions. */
-function together(conflict, action) {
-  const { linked = [], no_restore: noRestore } = conflict;
-  if (!isLinked(conflict) && !noRestore) return undefined;
-  const actors = [...new Set(linked.flatMap((other) => other.actors ?? []))];
-  return [
-    action === 'set' ? choice('The linked records', 'others', 'keep', Object.entries(ACTIONS)) : h('p', 'The linked records are settled in the same way, in one transaction.'),
-    action === 'restore' && noRestore && notice('warn', 'It can be restored only alone', h('p', `Otherwise ${noRestore}.`)),
-    action === 'restore' && actors.length > 0 && notice('warn', 'This erases later work in linked records', h('p', 'It drops what ', h('bdi', actors.join(', ')), ' wrote.')),
-    checkbox('Settle only this record, after which the records may not add up', 'alone'),
-  ];
-}
-
 const laterChanges = (changes) => table([
-  { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+  { title: 'Time (UTC)', cell: changeTime, style: 'tight' },
   { title: 'Actor', cell: actor, style: 'name' },
   { title: 'Operation', cell: ({ op }) => badge(op), style: 'tight' },
   { title: 'Run and reason', cell: ({ run, reason }) => [run, reason].filter(Boolean).join(': ') },
@@ -136,7 +131,7 @@ const losses = ({ actors = [], fields = [], before, current }) => (actors.length
   notice('warn', current && !before ? 'This deletes the record' : 'This erases later work', actors.length > 0 &&
     h('p', 'It drops what ', h('bdi', actors.join(', ')), ' wrote', fields.length > 0 && [' to ', h('code', fields.map(fieldLabel).join(', '))], '.'));
 
-/** onTried(done) runs when a dialog closes after an attempt, since a failed one may mean that the record has moved on. */
+/** onTried(done, linkedKeys) runs when a dialog closes after an attempt, since a failed one may mean that the record has moved on. */
 function choices(id, conflict, refusal, onTried) {
   const { key, current, current_version: version } = conflict;
   const resolve = async (action, { reason, value, others, alone }) => {
@@ -144,29 +139,33 @@ function choices(id, conflict, refusal, onTried) {
     if (!senders.has(name)) senders.set(name, api.sender());
     await senders.get(name)('POST', api.path`/v1/rollbacks/${id}/resolve`, {
       key, action, if_version: version, reason: reason || undefined, value: value === undefined ? undefined : typedDoc(value),
-      others: alone ? undefined : others, alone: alone && true, as_of: conflict.linked && conflict.as_of,
+      others: alone ? undefined : others, alone: alone && true, as_of: conflict.as_of,
     });
     senders.delete(name);
     toast(`Resolved ${key} by ${action}`);
   };
   const ask = (label, action, shortcut, body, disabled) => button(`${label}…`, () => {
-    let done;
+    let done, settles;
+    // The editor starts from the merged value, or else from the current one. The linked records go the same way, so as to add up.
+    const picker = action === 'set' && choice('The linked records', 'others', conflict.no_merge ? 'keep' : 'merge', Object.entries(ACTIONS));
+    const linked = isLinked(conflict) && linkedOutcome(conflict, action, picker, (asked) => fetchAbout(id, 'conflicts', key, asked));
     const box = dialog({
       title: [label, ' ', h('span.mono', key)], verb: label, wide: action !== 'keep',
-      body: [body(), together(conflict, action), field('Reason (optional)', 'reason', '', { autofocus: action !== 'set' })],
+      body: [body(), linked, field('Reason (optional)', 'reason', '', { autofocus: action !== 'set' })],
       async act(fields) {
+        settles = linked ? linked.confirm() : [];
         done = false;
         await resolve(action, fields);
         done = true;
       },
     });
-    box.addEventListener('close', () => done !== undefined && onTried(done));
+    box.addEventListener('close', () => done !== undefined && onTried(done, settles));
   }, { role: 'resolver', shortcut, disabled: refusal || disabled });
   const effect = (action) => h('p', ACTIONS[action], '. ', h('span.muted', CAVEATS[action]));
   const outcome = (action, doc) => () =>
     [effect(action), sideBySide([{ title: 'Current', doc: current }, { title: 'Afterwards', doc, tone: 'good' }])];
   const editor = () => h('label.field', h('span', 'The new value, as JSON'),
-    h('textarea', { name: 'value', rows: 16, spellcheck: 'false', required: true }, new Text((conflict.merged ?? current)?.lines().join('\n') ?? '')));
+    h('textarea', { name: 'value', rows: 16, spellcheck: 'false', required: true }, new Text((conflict.no_merge ? current : conflict.merged)?.lines().join('\n') ?? '')));
   return h('footer.choices', actions(
     ask('Keep', 'keep', '1', () => effect('keep')),
     ask('Restore', 'restore', '2', () => [outcome('restore', conflict.before)(), losses(conflict)]),

@@ -4,6 +4,7 @@ import * as api from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { clip, count, fieldLabel, plural } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
+import { prefixesWithin } from '../lib/session.js';
 import { load } from '../ui/load.js';
 import { badge, bar, card, choice, empty, field, form, submitButton, table, time } from '../ui/parts.js';
 import { jobList } from './resolution.js';
@@ -31,7 +32,9 @@ const FACETS = {
 export function groupsPage({ id = '', state = 'open', kind, mergeable, prefix, actor, field: fieldName, by }) {
   const [facets] = GROUPINGS.find(([names]) => names === by) ?? GROUPINGS[0];
   const filter = { state: state === 'any' ? undefined : state, kind, mergeable, prefix, actor, field: fieldName };
-  const fetchGroups = () => api.get(api.path`/v1/rollbacks/${id}/groups`, { ...filter, by: withFiltered(facets, filter), limit: GROUPS_SHOWN });
+  const fetchGroups = (part) => api.get(api.path`/v1/rollbacks/${id}/groups`, { ...part, by: withFiltered(facets, filter), limit: GROUPS_SHOWN });
+  const counted = (part) => load(async () => groupTable(id, part, facets, await fetchGroups(part)),
+    ['Counting the conflicts… You can ', h('a', { href: href('review', { id, ...part }) }, 'start on the list'), ' meanwhile.']);
   const status = statusOf(id);
   return [
     rollbackHeading(id, 'conflicts', { beside: stateBadge(status) }),
@@ -42,8 +45,7 @@ export function groupsPage({ id = '', state = 'open', kind, mergeable, prefix, a
       choice('Kind', 'kind', kind, [['', 'Any'], ['edited', 'Edited'], ['derived', 'Derived'], ['linked', 'Linked']]),
       choice('Merge', 'mergeable', mergeable, [['', 'Any'], ['true', 'Offered'], ['false', 'Not offered']]),
       choice('Group by', 'by', facets, GROUPINGS), submitButton('Apply')),
-    load(async () => groupTable(id, filter, facets, await fetchGroups()),
-      ['Counting the conflicts… You can ', h('a', { href: href('review', { id, ...filter }) }, 'start on the list'), ' meanwhile.']),
+    prefixesWithin(prefix)?.map((own) => [h('h2', 'Under ', h('code', own)), counted({ ...filter, prefix: own })]) ?? counted(filter),
     jobList(id),
   ];
 }

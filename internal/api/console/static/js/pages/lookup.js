@@ -9,12 +9,12 @@ import { load, paged } from '../ui/load.js';
 import { badge, button, card, choice, empty, field, form, heading, submitButton, table } from '../ui/parts.js';
 import { fieldNames, readAsAllowed, recordTable } from './records.js';
 
-/** What was typed is JSON, or else a string. */
+/** What was typed is JSON, or else a string. Spaces around either count only in quotes. */
 function valueOf(text) {
   try {
     return typedDoc(text);
   } catch {
-    return text || undefined;
+    return text?.trim() || undefined;
   }
 }
 
@@ -33,7 +33,7 @@ const search = (indexes, given) => form('card filters', (typed) => go('lookup', 
 export function lookupPage(given) {
   const add = () => dialog({
     title: 'Index a field', verb: 'Build it',
-    body: [field('Name', 'name'), field('Prefix', 'prefix'), field('Field', 'field', '', { placeholder: 'address.city' }), field('Reason', 'reason')],
+    body: [field('Name', 'name', '', { required: true }), field('Prefix', 'prefix'), field('Field', 'field', '', { placeholder: 'address.city', required: true }), field('Reason', 'reason')],
     act: ({ name, ...index }, send) => send('PUT', api.path`/v1/indexes/${name}`, index).then(region.reload),
   });
   const remove = (name) => dialog({

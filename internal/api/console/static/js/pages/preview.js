@@ -3,6 +3,7 @@
 import * as api from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { fieldLabel, plural } from '../lib/format.js';
+import { href } from '../lib/route.js';
 import { ranking } from '../ui/charts.js';
 import { load } from '../ui/load.js';
 import { badge, card, empty, recordLink, table, time } from '../ui/parts.js';
@@ -12,7 +13,7 @@ const names = (list, label) => ranking(list.slice(0, 10).map(({ name, count }) =
 
 const fieldCode = (name) => h('code', fieldLabel(name));
 
-function outcomeOf({ outcome, deleted }, isPlan) {
+export function outcomeOf({ outcome, deleted }, isPlan) {
   if (deleted) return isPlan ? 'would delete' : 'deleted';
   return isPlan && outcome === 'reverted' ? 'would revert' : outcome;
 }
@@ -27,7 +28,7 @@ export const preview = (id, isPlan) => load(async () => {
       card('Fields changed later', names(reply.later_fields, fieldCode), h('span.muted', `${plural(reply.mergeable, 'conflict')} can merge`))),
     reply.deleted_keys && card(isPlan ? 'Records that it would delete' : 'Records that it deleted',
       h('div.padded', h('span.terms', reply.deleted_keys.map((key) => recordLink(key)))),
-      h('span.muted', `${reply.deleted_keys.length} of ${plural(reply.rollback.counts.deleted, 'record')}`)),
+      [h('span.muted', `${reply.deleted_keys.length} of ${plural(reply.rollback.counts.deleted, 'record')}`), h('a', { href: href('keys', { id, outcome: 'reverted' }) }, 'The list of keys marks each')]),
     card('Samples of the targets', table([
       { title: 'Record', cell: ({ key }) => recordLink(key, { 'data-row': true }), style: 'name' },
       { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },

@@ -10,7 +10,7 @@ import { load, paged } from '../ui/load.js';
 import { actor, badge, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table, time } from '../ui/parts.js';
 import { wholeValue } from '../ui/values.js';
 import { neverStarted, statusOf } from './rollback.js';
-import { timeline } from './timeline.js';
+import { commitOf, timeline } from './timeline.js';
 
 /** Calls read(), or read(asOf) if that is forbidden: an auditor who is not also a reader may read only as of a time. */
 export const readAsAllowed = (read) =>
@@ -90,12 +90,16 @@ function conflictWarning(id, key) {
   return region;
 }
 
+/** Agrees with the timeline, for those who may read that. */
+const changedAt = (key, version) =>
+  (hasRole('auditor') ? load(async () => time(version, await commitOf(key, version).catch(() => version)), null) : time(version));
+
 function currentValue(key, record) {
   const warnings = (ids) => ids.map((id) => conflictWarning(id, key));
   return [
     record.open_conflicts ? warnings(record.open_conflicts)
       : hasRole('auditor', 'operator', 'resolver') && load(async () => warnings(await listedConflicts(key)), 'Looking for open conflicts…'),
-    record.version && facts([['Changed (UTC)', time(record.version)], ['By', record.actor], ['Version', h('code', record.version)]]),
+    record.version && facts([['Changed (UTC)', changedAt(key, record.version)], ['By', record.actor], ['Version', h('code', record.version)]]),
     wholeValue(record.value),
     age(),
   ];

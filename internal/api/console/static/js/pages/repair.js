@@ -3,7 +3,7 @@
 import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { bytes, count, plural } from '../lib/format.js';
-import { stringify, typedDoc } from '../lib/json.js';
+import { checkValue, distinctMembers, stringify, typedDoc } from '../lib/json.js';
 import { reword } from '../lib/wording.js';
 import { dialog } from '../ui/dialog.js';
 import { field, table, toast } from '../ui/parts.js';
@@ -46,14 +46,15 @@ export function saveDialog(id, filter, asOf) {
 
 /** Returns nothing for a row with no value. */
 function writeOf(line) {
-  const row = typedDoc(line).members();
+  const row = distinctMembers(typedDoc(line));
   if (!row) throw new Error('It is not an object.');
   const unknown = [...row.keys()].find((name) => !FIELDS.has(name));
   if (unknown !== undefined) throw new Error(`The field ${JSON.stringify(unknown)} is unknown.`);
   const [key, value, version] = [row.get('key'), row.get('value'), row.get('if_version') ?? row.get('current_version')];
   if (!value) return undefined;
   if (value.text === 'null') throw new Error('The value is null. Leave it out to keep the conflict open.');
-  if (key?.text[0] !== '"' || !/^"[0-9a-f]{16}"$/.test(version?.text)) throw new Error('It needs a "key", and the "current_version" that was saved with it.');
+  if (key?.text[0] !== '"' || !/^"(?!0{16})[0-9a-f]{16}"$/.test(version?.text)) throw new Error('It needs a "key", and the "current_version" that was saved with it.');
+  checkValue(value);
   return { op: 'put', key: JSON.parse(key.text), value, if_version: version };
 }
 
@@ -99,10 +100,11 @@ function* batchesOf(rows) {
   }
 }
 
-function report(resolved, notOpen, failures) {
+function report(resolved, earlier, notOpen, failures) {
   return dialog({
-    title: `${plural(resolved, 'conflict')} resolved`, wide: failures.length > 0,
+    title: resolved + earlier + failures.length > 0 ? `${plural(resolved + earlier, 'conflict')} resolved` : 'Nothing was left to resolve', wide: failures.length > 0,
     body: [
+      earlier > 0 && h('p', `That includes ${count(earlier)} which an earlier attempt sent, and which are no longer open.`),
       notOpen > 0 && h('p', `Left out, with no open conflict: ${plural(notOpen, 'row')}.`),
       failures.length > 0 && [
         h('p', `Failed: ${plural(failures.length, 'row')}.`, failures.length > FAILURES_SHOWN && ` These are the first ${FAILURES_SHOWN}.`),
@@ -118,19 +120,24 @@ function report(resolved, notOpen, failures) {
 /** Each write is conditional, so a second attempt applies none twice. It lists the open conflicts afresh, so its batches are others. */
 export function settleDialog(id, whenDone) {
   const progress = h('p.muted', { role: 'status' });
+  const tried = new Set(); // the keys that were sent, and not refused
   async function act({ file, reason, run }) {
     const rows = await rowsOf(file);
     const open = await openAmong(id, rows);
+    open.forEach(({ write }) => tried.delete(write.key));
+    const earlier = [...tried].filter((key) => rows.has(key)).length;
     const failures = [];
     let sent = 0;
     for (const batch of batchesOf(open)) {
       const writes = batch.map(({ write }) => ({ ...write, resolves: id, reason, run: run || undefined }));
+      writes.forEach(({ key }) => tried.add(key));
       const { results } = await api.sender()('POST', '/v1/write', { writes });
+      writes.forEach(({ key }, i) => results[i].error && tried.delete(key));
       failures.push(...batch.map(({ line }, i) => ({ line, error: results[i].error })).filter(({ error }) => error));
       sent += batch.length;
       fill(progress, `${count(sent - failures.length)} of ${count(open.length)} resolved so far…`);
     }
-    report(sent - failures.length, rows.size - sent, failures).addEventListener('close', whenDone);
+    report(sent - failures.length, earlier, rows.size - sent - earlier, failures).addEventListener('close', whenDone);
   }
   dialog({
     title: 'Resolve conflicts from a file', verb: 'Resolve them', act,

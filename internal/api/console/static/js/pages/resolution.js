@@ -37,7 +37,7 @@ export function jobList(id) {
     { title: 'Job', cell: (job) => h('a.mono', { href: href('resolution', { id, job: job.id }) }, job.id), style: 'tight' },
     { title: 'State', cell: ({ state }) => badge(state), style: 'tight' },
     { title: 'As of (UTC)', cell: (job) => time(job.as_of), style: 'tight' },
-    { title: 'Action', cell: (job) => [job.action, job.dry_run && h('span.muted', ' (dry run)')], style: 'tight' },
+    { title: 'Action', cell: (job) => [job.action, job.alone && ', each alone', job.dry_run && h('span.muted', ' (dry run)')], style: 'tight' },
     { title: 'Filter', cell: ({ filter }) => terms(filter ?? {}) },
     { title: 'By', cell: (job) => job.started_by, style: 'name' },
     { title: 'Resolved', cell: (job) => (job.dry_run ? '–' : count(job.counts.resolved)), style: 'number' },
@@ -53,6 +53,9 @@ function losses({ dry_run: dryRun, deleted, lost_actors: actors, lost_fields: fi
     ['Changes by', names(actors, (name) => h('bdi', name))], ['To the fields', names(fields, (name) => h('code', fieldLabel(name)))],
   ]));
 }
+
+const divides = ({ alone }) => alone && notice('warn', 'Each record is settled alone, even if that divides a transaction',
+  h('p', 'Linked records are not settled with it unless they pass the filter themselves, so the records may not add up afterwards.'));
 
 /** The ID of a recent job that does what a dry run showed, unless it was cancelled. */
 async function runOf(dryRun) {
@@ -73,7 +76,7 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
   const sendRun = api.sender();
   const run = (job) => dialog({
     title: `Resolve ${plural(job.counts.resolved, 'conflict')} by ${job.action}?`, verb: 'Resolve them',
-    body: [h('p', ACTIONS[job.action], ". Each record gets a new change in your name, with the job's ID as its run, so a rollback can undo the job."), losses(job)],
+    body: [h('p', ACTIONS[job.action], ". Each record gets a new change in your name, with the job's ID as its run, so a rollback can undo the job."), divides(job), losses(job)],
     async act() {
       const { filter, action, alone, as_of: asOf, reason } = job;
       go('resolution', { id, job: (await sendRun('POST', jobsPath(id), { filter, action, alone, as_of: asOf, reason })).id });
@@ -100,6 +103,7 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
       ]), controls),
       job.ranAs && notice(undefined, 'This has been run', h('p', 'See ', h('a.mono', { href: href('resolution', { id, job: job.ranAs }) }, job.ranAs), '.')),
       job.state === 'cancelled' && !job.dry_run && load(() => remainder(job), 'Counting what is left…'),
+      divides(job),
       losses(job),
       figures([
         { name: 'Matched', value: counts.matched, note: 'open conflicts' },

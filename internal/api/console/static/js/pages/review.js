@@ -4,6 +4,7 @@ import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { count, plural } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
+import { prefixesWithin } from '../lib/session.js';
 import { load, paged } from '../ui/load.js';
 import { actions, badge, button, empty, terms } from '../ui/parts.js';
 import { conflictDetail } from './conflict.js';
@@ -26,7 +27,7 @@ export function reviewPage(params, all) {
   const detail = h('div.region');
   const status = statusOf(id);
   const offer = load((signal) => bulkOffer(id, filter, status, signal), 'Counting…');
-  let chosen, timer;
+  let chosen, timer, listed;
 
   // Only the chosen row is a tab stop, so Tab leads from it to its details.
   function choose(row, conflict) {
@@ -35,10 +36,11 @@ export function reviewPage(params, all) {
     chosen = Object.assign(row, { ariaCurrent: 'true', tabIndex: 0 });
     fill(detail, h('div.loading', 'Loading…'));
     clearTimeout(timer);
-    timer = setTimeout(() => fill(detail, conflictDetail(id, conflict.key, status, () => {
+    timer = setTimeout(() => fill(detail, conflictDetail(id, conflict.key, status, (settled) => {
       fill(offer, h('div.loading', 'Counting…')).reload();
-      fill(row, h('span.mono', conflict.key), badge('resolved'));
-      row.parentElement.nextElementSibling?.firstElementChild.focus();
+      const done = settled.filter((key) => listed.has(key)).map((key) => fill(listed.get(key), h('span.mono', key), badge('resolved')));
+      const rows = [...listed.values()];
+      if (row.isConnected) rows.slice(rows.indexOf(row)).find((next) => !done.includes(next))?.focus();
     })), SETTLE_MS);
   }
 
@@ -53,6 +55,7 @@ export function reviewPage(params, all) {
       const pick = (event) => choose(event.currentTarget, conflict);
       return h('button', { type: 'button', 'data-row': true, tabindex: -1, onfocus: pick, onclick: pick }, h('span.mono', conflict.key), badge(conflict.state));
     });
+    listed = new Map(conflicts.map(({ key }, i) => [key, rows[i]]));
     if (rows.length > 0) choose(rows[0], conflicts[0]);
     return h('ul.picker', { onkeydown, 'aria-label': 'Conflicts' }, rows.map((row) => h('li', row)));
   }
@@ -67,6 +70,8 @@ export function reviewPage(params, all) {
 
 /** The count fixes the moment that a bulk job works from, so it cannot take in what appears later. */
 async function bulkOffer(id, filter, status, signal) {
+  const narrower = prefixesWithin(filter.prefix);
+  if (narrower) return actions(h('span.muted', 'To count these, or resolve them in bulk, choose a prefix:'), narrower.map((prefix) => h('a.mono', { href: href('review', { id, ...filter, prefix }) }, prefix)));
   const counted = { ...filter, state: filter.state ?? 'open' };
   const { total = 0, as_of: asOf } = await api.askConflicts(id, 'groups', counted, { by: ['state'] }, { signal });
   if (counted.state !== 'open') return h('span.muted', plural(total, 'conflict'));

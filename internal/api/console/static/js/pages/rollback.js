@@ -10,7 +10,7 @@ import { dialog } from '../ui/dialog.js';
 import { live, load, paged, problem } from '../ui/load.js';
 import { actions, badge, button, card, choice, empty, facts, figures, form, heading, notice, recordLink, rollbackLink, table, tabs, terms, time } from '../ui/parts.js';
 import { legend, shardGrid, shardRange } from '../ui/shards.js';
-import { preview } from './preview.js';
+import { outcomeOf, preview } from './preview.js';
 import { bulkDialog } from './resolution.js';
 import { suspensionNotices } from './suspensions.js';
 
@@ -208,12 +208,14 @@ function progress({ state, shards, shards_done: done, groups = [], counts }) {
 export function keysPage({ id = '', outcome }) {
   const open = ({ key, outcome: result }) =>
     recordLink(key, { 'data-row': true, ...(result === 'conflict' && { href: href('conflict', { id, key }) }) });
-  const draw = (keys) => table([{ title: 'Key', cell: open }, { title: 'Outcome', cell: (row) => badge(row.outcome) }], keys);
+  const status = statusOf(id);
+  const fetchPage = async (cursor) => ({ ...await api.get(api.path`/v1/rollbacks/${id}/keys`, { outcome, limit: 100, cursor }), rollback: await status });
+  const draw = (keys, { rollback }) => table([{ title: 'Key', cell: open }, { title: 'Outcome', cell: (row) => badge(outcomeOf(row, rollback && neverStarted(rollback))) }], keys);
   const outcomes = [['', 'Any'], ['reverted', 'Reverted'], ['conflict', 'Conflict'], ['already_undone', 'Already undone']];
   return [
-    rollbackHeading(id, 'keys'),
+    rollbackHeading(id, 'keys', { beside: stateBadge(status) }),
     form('card filters', (fields) => go('keys', { id, ...fields }), choice('Outcome', 'outcome', outcome, outcomes), h('button', 'Filter')),
-    h('section.card', paged('keys', (cursor) => api.get(api.path`/v1/rollbacks/${id}/keys`, { outcome, limit: 100, cursor }), draw,
+    h('section.card', paged('keys', fetchPage, draw,
       empty('No keys', 'No targeted key has that outcome so far.'))),
   ];
 }

@@ -4,7 +4,7 @@ import { h } from '../lib/dom.js';
 import { filterBody } from '../lib/filter.js';
 import { clip, nanosOf, rfc3339 } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
-import { builtOn, changeOpener, fetchChanges, runLink } from '../ui/changes.js';
+import { builtOn, changeOpener, commitTime, fetchChanges, runLink } from '../ui/changes.js';
 import { timeField } from '../ui/filter.js';
 import { paged } from '../ui/load.js';
 import { actor, badge, card, empty, form, rollbackLink } from '../ui/parts.js';
@@ -37,7 +37,7 @@ async function pageBackFrom(key, version) {
 const LONG_COMMIT_LAG = 1n << 34n;
 
 /** An audit's bounds go by commit times. This resolves to that of a key's version, if it is within reach, and to any other bound as it is. */
-async function commitOf(key, version, reach = LONG_COMMIT_LAG) {
+export async function commitOf(key, version, reach = LONG_COMMIT_LAG) {
   if (!/^[0-9a-f]{16}$/.test(version)) return version;
   const end = nanosOf(version);
   let page = { changes: [] };
@@ -45,7 +45,7 @@ async function commitOf(key, version, reach = LONG_COMMIT_LAG) {
     do page = await fetchChanges({ keys: [key], from: rfc3339(end - back), to: rfc3339(end + 1n) }, page.cursor);
     while (page.cursor);
   }
-  return page.changes.find((change) => change.version === version)?.txn?.slice(0, 16) ?? version;
+  return commitTime(page.changes.find((change) => change.version === version) ?? { version });
 }
 
 /** newestVersion() resolves to the key's newest version, a deletion's too. */

@@ -1,18 +1,24 @@
 // Changes, as rows of a table and in full.
 
 import * as api from '../lib/api.js';
-import { h } from '../lib/dom.js';
-import { plural } from '../lib/format.js';
+import { fill, h } from '../lib/dom.js';
+import { nanosOf, plural, rfc3339 } from '../lib/format.js';
 import { href } from '../lib/route.js';
+import { fromProvider, prefixesWithin } from '../lib/session.js';
 import { dialog } from './dialog.js';
-import { load } from './load.js';
-import { actor, badge, facts, recordLink, rollbackLink, table, time } from './parts.js';
+import { paged } from './load.js';
+import { actor, badge, facts, field, recordLink, rollbackLink, table, time } from './parts.js';
 import { briefFields, sideBySide } from './values.js';
 
 const READS_SHOWN = 20;
 
 /** One page of an audit, with what each change replaced. */
 export const fetchChanges = (filter, cursor) => api.ask('/v1/audit', { ...filter, before: true, fields: true, limit: 50, cursor });
+
+/** When a change took effect, by which an audit's bounds and order go. In a transaction, its version can be later. */
+export const commitTime = ({ txn, version }) => txn?.slice(0, 16) ?? version;
+
+export const changeTime = (change) => time(change.version, commitTime(change));
 
 /** A version of a key, linked to that place in its timeline. */
 export const versionLink = ({ key, version }) =>
@@ -35,8 +41,26 @@ export function builtOn(change) {
 
 export const runLink = (run) => run && h('a', { href: href('audit', { run }) }, run);
 
+/** A page of a transaction's changes under some prefixes. Its cursor is {at, within}: a prefix's place, and the audit's cursor there. */
+async function transactionPage(txn, prefixes, { at = 0, within } = {}) {
+  const changes = [];
+  for (; at < prefixes.length; at++, within = undefined) {
+    const page = await fetchChanges({ txn, prefix: prefixes[at] }, within);
+    changes.push(...page.changes);
+    if (page.cursor) return { changes, cursor: { at, within: page.cursor } };
+  }
+  return { changes };
+}
+
+/** Only the nodes know the prefixes of a provider's token, so its user is asked for one. */
 function showTransaction(txn) {
-  dialog({ title: 'Changed together', wide: true, body: load(async () => changeTable((await fetchChanges({ txn })).changes)) });
+  const list = (prefixes) => [
+    paged('changes', (cursor) => transactionPage(txn, prefixes ?? [undefined], cursor), changeTable, h('p.caption', 'None')),
+    prefixes && h('p.caption', 'These are its changes under ', h('code', prefixes.join(', ')), '. It may have others.'),
+  ];
+  const rows = h('div.region', list(prefixesWithin()));
+  const narrow = fromProvider() && h('div', { onchange: ({ target }) => fill(rows, list(target.value ? [target.value] : undefined)) }, field('Only under the key prefix', 'prefix'));
+  dialog({ title: 'Changed together', wide: true, body: [narrow, rows] });
 }
 
 export const transactionLink = (txn) => txn && h('button.link.mono', { type: 'button', onclick: () => showTransaction(txn) }, txn);
@@ -46,7 +70,7 @@ function showChange(change) {
     title: 'Change', wide: true,
     body: [
       facts([
-        ['Record', recordLink(change.key)], ['Time (UTC)', h('time', change.time)], ['Version', h('code', change.version)],
+        ['Record', recordLink(change.key)], ['Time (UTC)', h('time', change.txn ? rfc3339(nanosOf(commitTime(change))) : change.time)], ['Version', h('code', change.version)],
         ['Actor', actor(change)], ['Operation', badge(change.op)], ['Run', runLink(change.run)], ['Reason', change.reason],
         ['Rollback', change.rollback && rollbackLink(change.rollback)], ['Also read', builtOn(change)],
         ['Transaction', transactionLink(change.txn)],
@@ -58,7 +82,7 @@ function showChange(change) {
 }
 
 /** A change's time, which opens the whole change. */
-export const changeOpener = (change) => h('button.link', { type: 'button', 'data-row': true, onclick: () => showChange(change) }, time(change.version));
+export const changeOpener = (change) => h('button.link', { type: 'button', 'data-row': true, onclick: () => showChange(change) }, changeTime(change));
 
 export const changeTable = (changes) => table([
   { title: 'Time (UTC)', cell: changeOpener, style: 'tight' },

@@ -16,8 +16,8 @@ const TONES = {
 export const badge = (name) => h('span.badge', { 'data-tone': Object.keys(TONES).find((tone) => TONES[tone].includes(name)) }, words(name));
 
 /** The digits past the millisecond are small, but are copied with the rest. */
-export function time(version) {
-  const text = timeOf(version);
+export function time(version, moment = version) {
+  const text = timeOf(moment);
   return h('time', { title: `Version ${version}` }, text.slice(0, -6), h('small', text.slice(-6)));
 }
 

@@ -11,7 +11,7 @@ const CELL_CHARS = 400;
 const CONTEXT_CHARS = 8;
 
 /** The first items of a list, then a button that swaps in the whole of it. */
-function firstThenAll(items, limit, noun, draw) {
+export function firstThenAll(items, limit, noun, draw) {
   const box = h('div', { tabindex: -1 }, draw(items.slice(0, limit)));
   const showAll = () => fill(box, draw(items)).focus();
   if (items.length > limit) box.append(button(`Show all ${plural(items.length, noun)}`, showAll, { style: 'link' }));

@@ -184,13 +184,14 @@ func NewestRead(w *recantpb.Write) (newest hlc.Timestamp) {
 // transact gives a transaction its result. An error ends the fragment, and so undoes any changes that it has made.
 func (j *judge) transact(t *recantpb.TransactRequest, leastKey string, ids requestIDs, shards uint32, result *recantpb.WriteResult) (err error) {
 	id := change.TxnID{Shard: j.writer.Partitioning().Prefixes.ShardOf(leastKey, shards)}
+	upcoming := j.writer.Upcoming()
 	id.Commit, result.Error, err = j.transactOnce(t, leastKey, ids, id.Shard)
 	if id.Commit == 0 || err != nil {
 		return err
 	}
-	result.Txn, result.Versions = id.String(), make([]uint64, len(t.Writes))
-	for i, version := 0, id.Commit; i < len(t.Writes); i, version = i+1, (version + 1).Lettered() {
-		result.Versions[i], result.Version = uint64(version), uint64(version)
+	if result.Versions, err = j.versionsOf(t.Writes, id.Commit, id.Commit < upcoming); err != nil {
+		return err
 	}
+	result.Txn, result.Version = id.String(), slices.Max(result.Versions)
 	return nil
 }

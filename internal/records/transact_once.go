@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -68,6 +69,22 @@ func (j *judge) outcomeAcross(t *recantpb.TransactRequest, leastKey string, requ
 		return nil, nil
 	}
 	return j.earlierOutcome(anchor, request, body)
+}
+
+// versionsOf returns those of a transaction's writes. They follow each other, but across groups the anchor's comes first.
+func (j *judge) versionsOf(writes []*recantpb.Write, commit hlc.Timestamp, isRepeat bool) ([]uint64, error) {
+	versions := make([]uint64, len(writes))
+	for i, version := 0, commit; i < len(writes); i, version = i+1, (version + 1).Lettered() {
+		versions[i] = uint64(version)
+	}
+	for i := 0; isRepeat && i < len(writes); i++ {
+		version, err := j.writer.RecentNext(writes[i].Key, commit-1)
+		if err != nil {
+			return nil, err
+		}
+		versions[i] = cmp.Or(uint64(version), versions[i])
+	}
+	return versions, nil
 }
 
 // earlierOutcome returns what an earlier attempt got, or a refusal if that was another transaction, or nil if there was none.

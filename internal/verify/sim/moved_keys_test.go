@@ -24,7 +24,7 @@ func TestATransactionCommitsOnceThoughAPartitionUnitesItsKeys(t *testing.T) {
 					Writes: jobsWrites(fmt.Sprintf("wallet/{c%d}/b", i), fmt.Sprintf("wallet/{c%d}/a", i)),
 					Checks: []*recantpb.Ref{{Key: fmt.Sprintf("freeze/{c%d}", i)}}, IdempotencyKey: []byte([]string{"", recantpb.SingleUsePrefix}[i%2] + "pay"),
 				})
-				results = append(results, reply.Txn)
+				results = append(results, fmt.Sprint(reply.Txn, reply.Results))
 			}
 			return results
 		}

@@ -17,7 +17,7 @@ func TestAMissingRoleIsNoOutcomeAndShowsNoRecord(t *testing.T) {
 	single["idempotency_key"] = "row-1"
 	c.wantCodes(weak.batch(single), "forbidden")
 	c.wantCodes(strong.batch(single), "")
-	for _, writes := range [][]object{{put("alone", id)}} {
+	for _, writes := range [][]object{{put("alone", id)}, {put("one", id), put("other", id)}} {
 		weak.transact(object{"idempotency_key": "row-2"}, writes...).fails("forbidden")
 		strong.transact(object{"idempotency_key": "row-2"}, writes...).ok()
 	}

@@ -14,12 +14,12 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/route"
 )
 
-// A disk is most easily changed while its node is down. So a replica that was on the disk at the start serves nothing until it
-// has compared its chain. If too few answer, it serves only while it has a leader: most of its group then run, and may be
-// healing. One that is disputed serves nothing until a majority agrees, since it cannot tell whether it is the sound one.
+// A disk is most easily changed while its node is down. So a replica that was on the disk at the start serves nothing until
+// most of its group have confirmed its chain, however long that takes. Nor do the heirs that are made from it meanwhile.
+// One that is disputed serves nothing until a majority agrees, since it cannot tell whether it is the sound one.
 
-// The first comparison is repeated after firstPause until enough have answered, for firstPatience at most.
-const firstPause, firstPatience = 10 * time.Millisecond, time.Second
+// The first comparison is repeated until enough have answered, after pauses that double from firstPause.
+const firstPause, longestFirstPause = 10 * time.Millisecond, 100 * time.Millisecond
 
 var (
 	errUncompared = fmt.Errorf("%w: it has just started, and is comparing its history with the others'", route.ErrWithheld)
@@ -32,8 +32,8 @@ type trust struct {
 	// judging is held while a comparison is acted on.
 	judging              sync.Mutex
 	uncompared, disputed atomic.Bool
-	// tried says that the first comparison is over, though too few may have answered.
-	tried atomic.Bool
+	// comparing says that compareFirst has been started.
+	comparing atomic.Bool
 	// outvoted is when it was first seen to differ from a majority, or zero. judging guards it.
 	outvoted time.Time
 }
@@ -57,9 +57,21 @@ func (t *trust) clear() {
 func (w *Watch) trustOf(r *replica.Replica) *trust {
 	t, known := w.trusts.Load(r)
 	if !known {
-		t, _ = w.trusts.LoadOrStore(r, new(trust))
+		inherited := new(trust)
+		if parent, newborn := w.router.Layout().Newborn(r.ID()); newborn {
+			inherited.uncompared.Store(w.doubts(parent) && r.Store().Applied().Stamp != 0)
+		}
+		if t, known = w.trusts.LoadOrStore(r, inherited); !known && inherited.uncompared.Load() {
+			wait.Nudge(w.distrusted)
+		}
 	}
 	return t.(*trust) //nolint:forcetypeassert // the map holds nothing else
+}
+
+// doubts reports whether a group's replica here, if there is one, has yet to be confirmed.
+func (w *Watch) doubts(g cluster.GroupID) bool {
+	r := w.host.Replica(g)
+	return r != nil && (w.trustOf(r).uncompared.Load() || w.Disputed(r))
 }
 
 // withholds is the router's gate. The calls that settle a doubt pass, as do those that show no history.
@@ -70,7 +82,7 @@ func (w *Watch) withholds(r *replica.Replica, method string) (err error) {
 	case !t.uncompared.Load():
 	case !r.Following():
 		err = errAlone
-	case !t.tried.Load():
+	default:
 		err = errUncompared
 	}
 	if err != nil && (strings.HasPrefix(method, "evidence.") || strings.HasPrefix(method, "route.")) {
@@ -89,23 +101,39 @@ func (w *Watch) distrustAll() {
 	}
 }
 
-func (w *Watch) compareFirst(ctx context.Context, r *replica.Replica) {
-	defer w.trustOf(r).tried.Store(true)
-	for changed := r.Changed(); !r.Following(); changed = r.Changed() {
+// compareNew runs compareFirst for each replica that needs it, until ctx ends.
+func (w *Watch) compareNew(ctx context.Context) {
+	var first sync.WaitGroup
+	defer first.Wait()
+	for {
+		for _, r := range w.host.Replicas() {
+			if t := w.trustOf(r); t.uncompared.Load() && !t.comparing.Swap(true) {
+				first.Go(func() { w.compareFirst(ctx, r) })
+			}
+		}
 		select {
-		case <-changed:
-		case <-time.After(compareEvery):
+		case <-w.distrusted:
 		case <-ctx.Done():
 			return
 		}
-		if r.Dropped() {
+	}
+}
+
+func (w *Watch) compareFirst(ctx context.Context, r *replica.Replica) {
+	for pause := firstPause; !r.Dropped() && w.trustOf(r).uncompared.Load(); {
+		changed, delay := r.Changed(), compareEvery
+		if r.Following() {
+			if w.compare(ctx, r) != unanswered {
+				return
+			}
+			changed, delay, pause = nil, pause, min(2*pause, longestFirstPause)
+		}
+		select {
+		case <-changed:
+		case <-time.After(delay):
+		case <-ctx.Done():
 			return
 		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
-	defer cancel()
-	for w.compare(ctx, r) == unanswered && !r.Store().Damaged() && wait.Sleep(ctx, firstPause) {
-		continue
 	}
 }
 

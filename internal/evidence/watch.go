@@ -29,8 +29,8 @@ const (
 	// and starts afresh while a replica is disputed.
 	firstComparisonAfter = 500 * time.Millisecond
 	compareEvery         = 10 * time.Second
-	// answerWithin is how long a replica has to answer before it is left out of a comparison.
-	answerWithin = 2 * time.Second
+	// answerWithin is how long a replica has to answer before it is left out of a comparison. A slow cluster gets answerRounds more.
+	answerWithin, answerRounds = 2 * time.Second, 4
 )
 
 // verdict is the result of a comparison for the replica that made it, and a metric's label.
@@ -84,11 +84,13 @@ type Watch struct {
 	hashed   prometheus.Counter
 	// trusts has a *trust for each *replica.Replica.
 	trusts sync.Map
+	// distrusted is nudged when a new replica needs a first comparison.
+	distrusted chan struct{}
 }
 
 // NewWatch returns a watch that keeps the files of diverged replicas under keepIn.
 func NewWatch(rt *route.Router, host *replica.Host, keepIn string, metrics prometheus.Registerer) *Watch {
-	w := &Watch{router: rt, host: host, keepIn: keepIn, verdicts: prometheus.NewCounterVec(prometheus.CounterOpts{
+	w := &Watch{router: rt, host: host, keepIn: keepIn, distrusted: make(chan struct{}, 1), verdicts: prometheus.NewCounterVec(prometheus.CounterOpts{
 		Namespace: "recant", Name: "chain_comparisons_total", Help: "Comparisons of a replica's hash chain with its group's, by result.",
 	}, []string{"result"})}
 	for _, v := range []verdict{agreed, diverged, disputed, unanswered} {
@@ -121,11 +123,7 @@ func (w *Watch) serveChain(ctx context.Context, r *replica.Replica, at *evidence
 func (w *Watch) Run(ctx context.Context) {
 	var first sync.WaitGroup
 	defer first.Wait()
-	for _, r := range w.host.Replicas() {
-		if w.trustOf(r).uncompared.Load() {
-			first.Go(func() { w.compareFirst(ctx, r) })
-		}
-	}
+	first.Go(func() { w.compareNew(ctx) })
 	for pause := firstComparisonAfter; wait.Sleep(ctx, pause); pause = min(2*pause, compareEvery) {
 		w.forgetDropped()
 		for _, r := range w.host.Replicas() {
@@ -136,9 +134,14 @@ func (w *Watch) Run(ctx context.Context) {
 	}
 }
 
+// awaitsRepair reports whether a replica has no use for a comparison. A damaged one needs its first, to serve what is sound.
+func (w *Watch) awaitsRepair(r *replica.Replica) bool {
+	return r.Store().Damaged() && (r.Store().Disowned() != nil || !w.trustOf(r).uncompared.Load())
+}
+
 func (w *Watch) compare(ctx context.Context, r *replica.Replica) verdict {
 	stamp := r.Store().Applied().Stamp
-	if stamp == 0 || r.Store().Damaged() || ctx.Err() != nil {
+	if stamp == 0 || w.awaitsRepair(r) || ctx.Err() != nil {
 		return unanswered
 	}
 	members := r.Voters()
@@ -150,10 +153,13 @@ func (w *Watch) compare(ctx context.Context, r *replica.Replica) verdict {
 	slices.Sort(listed)
 	log := w.host.Log.With("shards", r.String(), "at", stamp, "chains", listed)
 	result := judge(w.host.Self, chains, len(members))
+	if slices.Equal(members, []cluster.NodeID{w.host.Self}) { // even if damage hides its chain, as nobody could differ
+		result = agreed
+	}
 	trust := w.trustOf(r)
 	trust.judging.Lock()
 	defer trust.judging.Unlock()
-	if r.Store().Damaged() { // a comparison beside this one has disowned it
+	if w.awaitsRepair(r) { // a comparison beside this one has disowned it
 		return unanswered
 	}
 	if result == diverged && !trust.convicts(r) {
@@ -181,7 +187,7 @@ func (w *Watch) compare(ctx context.Context, r *replica.Replica) verdict {
 
 // ask returns the chain at a stamp of each member that answers in time. It waits no longer once most agree with this node.
 func (w *Watch) ask(ctx context.Context, g cluster.GroupID, members []cluster.NodeID, stamp hlc.Timestamp) map[cluster.NodeID]store.Hash {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, w.host.Peers.Stretch(answerWithin, answerRounds))
 	defer cancel()
 	chains := map[cluster.NodeID]store.Hash{}
 	var mu sync.Mutex

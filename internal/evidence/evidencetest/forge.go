@@ -6,8 +6,8 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,41 +23,49 @@ import (
 // cluster must have been idle when the node stopped, so that all of its log is committed.
 func Forge(t testing.TB, nodeDir, from, to string) {
 	t.Helper()
-	if err := forge(nodeDir, []byte(from), []byte(to)); err != nil {
+	ForgeOn(t, vfs.Default, nodeDir, from, to)
+}
+
+// ForgeOn is Forge on any file system.
+func ForgeOn(t testing.TB, fs vfs.FS, nodeDir, from, to string) {
+	t.Helper()
+	if err := forge(fs, nodeDir, []byte(from), []byte(to)); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func forge(nodeDir string, from, to []byte) error {
-	id, err := node.ReadIdentity(vfs.Default, nodeDir)
+func forge(fs vfs.FS, nodeDir string, from, to []byte) error {
+	id, err := node.ReadIdentity(fs, nodeDir)
 	if err != nil {
 		return err
 	}
 	groups, data := id.Layout.GroupsOn(id.Self), filepath.Join(nodeDir, "data")
 	log, logged, err := wal.Open(wal.Options{
-		FS: vfs.Default, Dir: filepath.Join(data, "log"), MarkFS: vfs.NewMem(), MarkPath: "mark", FileBytes: 64 << 20,
+		FS: fs, Dir: filepath.Join(data, "log"), MarkFS: vfs.NewMem(), MarkPath: "mark", FileBytes: 64 << 20,
 	})
 	if err != nil {
 		return err
 	}
 	realDir, forgedDir := filepath.Join(data, "store"), filepath.Join(data, "forged")
-	err = withStore(realDir, groups, func(honest *store.Store) error {
-		return withStore(forgedDir, groups, func(forged *store.Store) (err error) {
+	err = withStore(fs, realDir, groups, func(honest *store.Store) error {
+		return withStore(fs, forgedDir, groups, func(forged *store.Store) (err error) {
 			for _, g := range groups {
 				err = errors.Join(err, rewrite(honest.Group(g), forged.Group(g), logged[g], from, to))
 			}
 			return errors.Join(err, forged.Checkpoint())
 		})
 	})
-	labels, _ := filepath.Glob(filepath.Join(realDir, store.LabelFile+"*")) // the pattern is valid
-	for _, path := range labels {
-		err = errors.Join(err, os.Rename(path, filepath.Join(forgedDir, filepath.Base(path))))
+	names, errList := fs.List(realDir)
+	for _, name := range names {
+		if strings.HasPrefix(name, store.LabelFile) {
+			err = errors.Join(err, fs.Rename(filepath.Join(realDir, name), filepath.Join(forgedDir, name)))
+		}
 	}
-	return errors.Join(err, log.Close(), os.RemoveAll(realDir), os.Rename(forgedDir, realDir))
+	return errors.Join(err, errList, log.Close(), fs.RemoveAll(realDir), fs.Rename(forgedDir, realDir))
 }
 
-func withStore(dir string, groups []cluster.GroupID, use func(*store.Store) error) error {
-	s, err := store.Open(vfs.Default, dir, groups, store.Options{CacheBytes: 1 << 20})
+func withStore(fs vfs.FS, dir string, groups []cluster.GroupID, use func(*store.Store) error) error {
+	s, err := store.Open(fs, dir, groups, store.Options{CacheBytes: 1 << 20})
 	if err != nil {
 		return err
 	}

@@ -59,13 +59,16 @@ func (n *counter) addNames(c *index.Count) {
 	}
 }
 
-// addHour counts some changes by the one hour that they lie in. Hours must not fall from call to call.
-func (n *counter) addHour(c *index.Count) {
+// addHour counts some changes by the one hour that they were stored in, and committed in.
+func (n *counter) addHour(c *index.Count) { n.addToHour(c.First, c) }
+
+// addToHour counts some changes by the hour of a commit time.
+func (n *counter) addToHour(commit hlc.Timestamp, c *index.Count) {
 	if n.hours == nil {
 		return
 	}
-	if c.First >= n.hourEnd {
-		start := c.First.Time().Truncate(time.Hour)
+	if commit >= n.hourEnd || commit.Add(time.Hour) < n.hourEnd {
+		start := commit.Time().Truncate(time.Hour)
 		n.hour, n.hourEnd = start.Format(time.RFC3339), hlc.FromTime(start.Add(time.Hour))
 	}
 	n.hours.addMany(n.hour, c.Changes, c.First, c.Last)
@@ -75,7 +78,7 @@ func (n *counter) addHour(c *index.Count) {
 func (n *counter) add(job *budget.Job, past *store.Past, c *change.Change) error {
 	one := index.Count{Labels: index.Labels{Actor: c.Actor, Run: c.Run}, Changes: 1, First: c.Version, Last: c.Version}
 	n.addNames(&one)
-	n.addHour(&one)
+	n.addToHour(c.Commit(), &one)
 	if t := n.tallies[ByField]; t != nil {
 		before, after, err := valuesAround(past, c.Prev, c.Version)
 		if err := cmp.Or(err, n.buffers.Fit(max(len(before), len(after)))); err != nil {

@@ -159,7 +159,19 @@ type countBatch struct {
 }
 
 func (b *countBatch) run(ctx context.Context) error {
+	for end := b.rest.UpTo; ; b.rest.UpTo = end {
+		if err := b.countAlike(ctx); err != nil || b.rest.After >= end || time.Since(b.began) > batchTime {
+			return err
+		}
+	}
+}
+
+// countAlike counts for as far as one way of counting holds.
+func (b *countBatch) countAlike(ctx context.Context) error {
 	mixed, err := b.stopAtOverhang()
+	if !mixed && err == nil && b.hours != nil { // the stored counts have the hours of versions
+		mixed, err = b.stopAt(b.group.NextCrossing(b.rest, time.Hour))
+	}
 	if err != nil || b.rest.After >= b.rest.UpTo {
 		return err
 	}
@@ -185,8 +197,12 @@ func (b *countBatch) stopAtOverhang() (mixed bool, _ error) {
 	if b.from <= 1 {
 		return false, nil
 	}
-	overhang, err := b.group.Overhang(b.from - 1)
-	for _, r := range overhang {
+	return b.stopAt(b.group.Overhang(b.from - 1))
+}
+
+// stopAt ends the batch at the next edge of some ascending ranges, and reports whether it lies inside one.
+func (b *countBatch) stopAt(ranges []store.Range, err error) (inside bool, _ error) {
+	for _, r := range ranges {
 		if b.rest.After < r.After {
 			b.rest.UpTo = min(b.rest.UpTo, r.After)
 			break
@@ -206,7 +222,7 @@ func (b *countBatch) readChanges(ctx context.Context, limit uint64) error {
 	}
 	ended, err := b.addEach(candidates, func(c *change.Change) bool {
 		b.rest.After = c.Version
-		return b.changes != limit && time.Since(b.began) <= batchTime
+		return b.changes < limit && time.Since(b.began) <= batchTime
 	})
 	if ended {
 		b.rest.After = b.rest.UpTo

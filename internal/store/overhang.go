@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -88,9 +89,7 @@ func (g *Group) Overhang(moment hlc.Timestamp) (ranges []Range, _ error) {
 		return nil, err
 	}
 	defer v.Close()
-	for _, rows := range [...]iter.Seq2[Row, error]{
-		v.Rows(Commits, longLagRows, ""), v.Rows(Commits, shortLagRows, shortLagRows+versionText(max(moment/lagPeriod, 1)-1)),
-	} {
+	for _, rows := range v.lagsPast(moment) {
 		for row, err := range rows {
 			l, malformed := parseLags(row.Value)
 			if err := cmp.Or(err, malformed); err != nil {
@@ -105,6 +104,47 @@ func (g *Group) Overhang(moment hlc.Timestamp) (ranges []Range, _ error) {
 		}
 	}
 	return Joined(ranges), nil
+}
+
+// NextCrossing is for counting by periods, such as hours, that are longer than lagPeriod. It returns ascending ranges. Up to the end
+// of the first, or else of the span, only that one has changes of the span that are stored in a later period than they committed in.
+func (g *Group) NextCrossing(span Range, length time.Duration) (ranges []Range, _ error) {
+	if !g.HasTransactions() {
+		return nil, nil
+	}
+	v, err := g.View()
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	period := hlc.Timestamp(length)
+	for _, rows := range v.lagsPast(span.After) {
+		for row, err := range rows {
+			l, malformed := parseLags(row.Value)
+			if err := cmp.Or(err, malformed); err != nil {
+				return nil, g.notice(err)
+			}
+			if l.firstCommit/lagPeriod > span.UpTo/lagPeriod {
+				break
+			}
+			lastOfPeriod := l.firstCommit - l.firstCommit%period + period - 1
+			r := Range{max(lastOfPeriod, l.firstCommit+l.least-1, span.After), l.lastCommit + l.most}
+			if r.UpTo <= lastOfPeriod+period { // so those that committed in the next period are stored in it
+				r.UpTo = min(r.UpTo, lastOfPeriod+l.most)
+			}
+			if r.After < r.UpTo {
+				ranges, span.UpTo = append(ranges, r), min(span.UpTo, r.After)
+			}
+		}
+	}
+	return Joined(ranges), nil
+}
+
+// lagsPast returns two runs of rows, each by commit time, which cover all that is stored past a moment.
+func (v View) lagsPast(moment hlc.Timestamp) [2]iter.Seq2[Row, error] {
+	return [...]iter.Seq2[Row, error]{
+		v.Rows(Commits, longLagRows, ""), v.Rows(Commits, shortLagRows, shortLagRows+versionText(max(moment/lagPeriod, 1)-1)),
+	}
 }
 
 // Joined sorts some ranges, and makes one of those that meet.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -113,7 +114,7 @@ func (k acrossKind) Update(ctx context.Context, r *replica.Replica, p replica.Pr
 	var j acrossJudge
 	var settled []Settled
 	proposal, err := r.Propose(ctx, p, func(w *store.Writer) error {
-		j.judge = newJudge(w, "", k.Outcomes(r, w))
+		j.judge, j.gaps, j.noted = newJudge(w, "", k.Outcomes(r, w)), k.router.Layout().Gaps, change.TxnID{}
 		defer j.release()
 		if err := k.sweep(r.ID(), j.outcomes); err != nil {
 			return err
@@ -138,6 +139,9 @@ func (k acrossKind) Update(ctx context.Context, r *replica.Replica, p replica.Pr
 type acrossJudge struct {
 	*judge
 	written []string
+	gaps    []cluster.Gap
+	// noted is the last transaction for which the group has been given a row.
+	noted change.TxnID
 }
 
 // open turns the judge to a transaction.
@@ -153,7 +157,7 @@ func (j *acrossJudge) open(encoded []byte) (h header, _ error) {
 }
 
 func (j *acrossJudge) Weigh(encoded []byte, members []*txn.Member, vote *txn.Vote) error {
-	_, err := j.open(encoded)
+	h, err := j.open(encoded)
 	var part recantpb.TransactRequest
 	for _, m := range members {
 		if m.Check {
@@ -172,7 +176,9 @@ func (j *acrossJudge) Weigh(encoded []byte, members []*txn.Member, vote *txn.Vot
 		return err
 	}
 	vote.Reads, vote.Bytes = change.RefProtos(all.reads), uint64(all.bytes)
-	vote.Refusal, err = j.refusalOf(&part, all)
+	if vote.Refusal, err = j.findTorn(h, part.Writes); vote.Refusal == nil && err == nil {
+		vote.Refusal, err = j.refusalOf(&part, all)
+	}
 	return err
 }
 
@@ -216,7 +222,8 @@ func keysOfMembers(members []*txn.Member) iter.Seq[string] {
 
 func (j *acrossJudge) Append(encoded []byte, m *txn.Member, join func(*change.Change)) error {
 	write := &recantpb.Write{}
-	if _, err := j.open(encoded); err != nil {
+	h, err := j.open(encoded)
+	if err != nil {
 		return err
 	}
 	if err := strict.Unmarshal(m.Body, write); err != nil {
@@ -229,5 +236,8 @@ func (j *acrossJudge) Append(encoded []byte, m *txn.Member, join func(*change.Ch
 	c := j.changeOf(write, change.Digest{})
 	join(c)
 	j.written = append(j.written, m.Key)
+	if err := j.noteMember(h, c); err != nil {
+		return err
+	}
 	return j.append(c, write)
 }

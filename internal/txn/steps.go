@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/internal/txn/txnpb"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -201,6 +202,12 @@ func attemptOf(l *locks.Lock) (*txnpb.Attempt, error) {
 	return a, strict.Unmarshal([]byte(l.Note), a)
 }
 
+// Torn is the last answer to the repeats of a transaction of which a recovery has lost a part.
+func Torn(id change.TxnID) *recantpb.Error {
+	return recantpb.Invalidf("this request committed as the transaction %s, and a recovery has since lost some of its writes in a gap; "+
+		"audit that transaction to see which are left, and mend the others under a new idempotency key", id)
+}
+
 // findVersions is for members that somebody else has finished, or is to.
 func (f *fragment) findVersions(keys []string, id change.TxnID) (*txnpb.Answer, error) {
 	answer := &txnpb.Answer{}
@@ -217,7 +224,7 @@ func (f *fragment) findVersions(keys []string, id change.TxnID) (*txnpb.Answer, 
 			return nil, err
 		}
 		if c.Txn != id {
-			return failure(fmt.Errorf("a recovery has lost its write of %q", key)), nil
+			return failure(Torn(id)), nil
 		}
 		answer.Versions = append(answer.Versions, uint64(version))
 	}

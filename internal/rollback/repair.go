@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
@@ -89,6 +90,9 @@ func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record,
 		targeted = shards.Layout.AllGroups()
 	}
 	for _, g := range targeted {
+		if joinedSince(shards.Layout, &rec, g, groups[g]) {
+			continue
+		}
 		if err := found.add(&rec, groups[g], shards.HasGap(g)); err != nil {
 			return err
 		}
@@ -107,6 +111,14 @@ func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record,
 	}
 	_, err := shards.Put(ctx, rec.Key(), rec.Version, rec.In(state).Document, "a recovery may have lost some of its work or its orders")
 	return err
+}
+
+// joinedSince reports whether a group has taken no part in a finished pass. It has no tally, and no gap that could have
+// lost one. So a later partition has brought it a key of the selector, which had no record then.
+func joinedSince(layout *cluster.Layout, rec *record.Record, g cluster.GroupID, rows repair.Rows) bool {
+	return (rec.State == record.Complete || rec.State == record.Planned) && len(layout.Partitions) > 0 && rec.Units == nil &&
+		len(rec.Selector.GetKeys())+len(rec.Selector.GetChanges()) > 0 && rows[table.TallyRow(rec.Pass())] == nil &&
+		!slices.ContainsFunc(layout.Gaps, func(gap cluster.Gap) bool { return gap.Meets(layout.ShardRange(g)) })
 }
 
 const lostUnits = "A recovery lost some of its work, which may have left transactions half undone. A new rollback with the same selector finishes it."

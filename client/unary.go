@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -61,6 +62,9 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 	}
 	if err := checkLists(req); err != nil {
 		return err
+	}
+	if grants := recantpb.GrantsOfAllKeys(req); grants > 0 { // their lists are nil, and not empty
+		ctx = withText(ctx, recantpb.AllKeysHeader, strconv.Itoa(grants))
 	}
 	if mutating[method] {
 		key := contextKey(ctx)

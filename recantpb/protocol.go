@@ -9,3 +9,23 @@ const (
 
 // EarlyRefusalsHeader says, with any value, that a stream's client takes an EarlyRefusal before a request's reply.
 const EarlyRefusalsHeader = "recant-early-refusals"
+
+// AllKeysHeader must have a request's GrantsOfAllKeys, unless that is zero. An empty list of prefixes looks like none, and must not grant every key.
+const AllKeysHeader = "recant-all-keys"
+
+// GrantsOfAllKeys counts the tokens and the provider's rules in a request that have no prefixes.
+func GrantsOfAllKeys(req any) (grants int) {
+	switch r := req.(type) {
+	case *IssueTokenRequest:
+		if len(r.GetPrefixes()) == 0 {
+			grants++
+		}
+	case *SetProviderRequest:
+		for _, rule := range r.GetProvider().GetRules() {
+			if len(rule.GetPrefixes()) == 0 {
+				grants++
+			}
+		}
+	}
+	return grants
+}

@@ -41,7 +41,9 @@ func (s *Service) Feed(ctx context.Context, c Caller, req *recantpb.FeedRequest)
 		if err != nil {
 			return nil, err
 		}
-		c.hideReads(resp.Changes)
+		if err := s.hideOutside(ctx, c, resp.Changes); err != nil {
+			return nil, err
+		}
 		s.seal(&resp.Cursor)
 		return resp, nil
 	})

@@ -219,7 +219,9 @@ func (s *Service) Audit(ctx context.Context, c Caller, req *recantpb.AuditReques
 		if err != nil {
 			return nil, err
 		}
-		c.hideReads(resp.Changes)
+		if err := s.hideOutside(ctx, c, resp.Changes); err != nil {
+			return nil, err
+		}
 		s.seal(&resp.Cursor)
 		for i := range resp.Ahead {
 			s.seal(&resp.Ahead[i])

@@ -160,7 +160,9 @@ func (s *Service) GetConflict(ctx context.Context, c Caller, req *recantpb.GetCo
 			return nil, err
 		}
 		c.hideCause(resp.Conflict)
-		c.hideReads(resp.Changes)
+		if err := s.hideOutside(ctx, c, resp.Changes); err != nil {
+			return nil, err
+		}
 		linked := visible(c, resp.Linked)
 		resp.Linked, resp.MoreLinked = linked, resp.MoreLinked || len(linked) < len(resp.Linked)
 		s.seal(&resp.Cursor)

@@ -122,13 +122,15 @@ func visible[Row interface{ GetKey() string }](c Caller, rows []Row) []Row {
 
 // The hide methods take out of a reply what it says of keys outside the caller's prefixes.
 
-func (c Caller) hideReads(changes []*recantpb.Change) {
+func (s *Service) hideOutside(ctx context.Context, c Caller, changes []*recantpb.Change) error {
+	if !c.claims.Limited() {
+		return nil
+	}
 	for _, change := range changes {
 		change.Reads = visible(c, change.Reads)
-		if c.claims.Limited() {
-			change.Scans = slices.DeleteFunc(slices.Clone(change.Scans), func(scan *recantpb.ScanRange) bool { return !c.claims.Covers(scan.Prefix) })
-		}
+		change.Scans = slices.DeleteFunc(slices.Clone(change.Scans), func(scan *recantpb.ScanRange) bool { return !c.claims.Covers(scan.Prefix) })
 	}
+	return s.hideReasons(ctx, c, changes)
 }
 
 func (c Caller) hideCause(conflict *recantpb.Conflict) {

@@ -70,11 +70,11 @@ func TestRefusalsFollowTheirKeysToANewPartition(t *testing.T) {
 	})
 }
 
-// keyMoving returns a key that goes from one group to another if its prefix is partitioned.
-func (w *world) keyMoving(prefix string, from, to int) string {
+// keyMoving returns a key that goes from the first group to another if its prefix is partitioned.
+func (w *world) keyMoving(prefix string, to int) string {
 	for i := 0; ; i++ {
 		key := fmt.Sprintf("%s{c%d}", prefix, i)
-		if int(w.layout.Ranges.Holding(recantpb.ShardOf(key, w.layout.Shards)).Group) == from && int(w.layout.GroupOf(recantpb.BracedPart(key))) == to {
+		if int(w.layout.Ranges.Holding(recantpb.ShardOf(key, w.layout.Shards)).Group) == 0 && int(w.layout.GroupOf(recantpb.BracedPart(key))) == to {
 			return key
 		}
 	}
@@ -89,9 +89,9 @@ func TestALostWriteStaysLostOnceItsPrefixIsPartitioned(t *testing.T) {
 		r.overwrite("ann", r.keyIn(0, "early/"), "2") // the gap begins after the first partition
 		var lost, kept, within *recantpb.Ref
 		r.whileAway(func() {
-			lost, kept = r.overwrite("ann", r.keyMoving("claim/", 0, r.apart), "1"), r.overwrite("ann", r.keyMoving("policy/", 0, r.apart), "1")
+			lost, kept = r.overwrite("ann", r.keyMoving("claim/", r.apart), "1"), r.overwrite("ann", r.keyMoving("policy/", r.apart), "1")
 			r.must(declare(r.machines[0], "within/"))
-			within = r.overwrite("ann", r.keyMoving("within/", 0, r.apart), "1")
+			within = r.overwrite("ann", r.keyMoving("within/", r.apart), "1")
 		})
 		r.awaitRollback(id)
 		r.must(declare(r.machines[0], "claim/"))

@@ -13,7 +13,7 @@ func TestARollbackStaysCompleteThoughAPartitionHasMovedItsSelectorsKey(t *testin
 		via, key := s.machines[0], s.keyInGroup("policy/", 0)
 		mustCall(via, api.Write, &recantpb.WriteRequest{Writes: jobsWrites(key)})
 		id := answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{
-			Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true, Keys: []string{key, s.keyMoving("ledger/", 0, 1)}},
+			Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true, Keys: []string{key, s.keyMoving("ledger/", 1)}},
 		}).Id
 		s.awaitRollback(id)
 		before := s.rollback(id)

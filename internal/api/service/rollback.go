@@ -152,7 +152,10 @@ func (s *Service) ListConflicts(ctx context.Context, c Caller, req *recantpb.Lis
 // GetConflict returns one conflict's values and a page of its flagged changes.
 func (s *Service) GetConflict(ctx context.Context, c Caller, req *recantpb.GetConflictRequest) (*recantpb.ConflictDetail, error) {
 	return serve(ctx, s, c, rule{name: "get_conflict", anyOf: reviewers}, func() (*recantpb.ConflictDetail, error) {
-		if err := cmp.Or(checkRollbackID(req.Id), c.checkKey(req.Key), s.openPage(&req.Limit, &req.Cursor)); err != nil {
+		err := cmp.Or(
+			checkRollbackID(req.Id), c.checkKey(req.Key), s.openPage(&req.Limit, &req.Cursor),
+			checkEnum("action", req.Action, recantpb.ResolveAction_name), checkOthers(req.Others, req.Action, false))
+		if err != nil {
 			return nil, err
 		}
 		resp, err := s.deps.Rollbacks.GetConflict(ctx, c.author(), req)

@@ -237,7 +237,9 @@ func (w *world) checkGroups(m *model) {
 	want, members := map[string]group{}, map[string][]string{}
 	for _, key := range m.open() {
 		f, _ := m.finding(key)
-		g := group{Kind: f.kind, Actors: actorsOf(m.later(key)), Mergeable: m.mergeable(key), Example: key}
+		set, torn := m.linkedTo(key, "merge")
+		whole := !torn && !slices.ContainsFunc(set, func(key string) bool { return !m.mergeable(key) })
+		g := group{Kind: f.kind, Actors: actorsOf(m.later(key)), Mergeable: whole, Example: key}
 		for example, other := range want {
 			if other.Kind == g.Kind && other.Mergeable == g.Mergeable && slices.Equal(other.Actors, g.Actors) {
 				g = want[example]

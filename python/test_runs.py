@@ -1,7 +1,10 @@
 """What the model in client/model_test.go leaves out of edits and transactions. `go test ./python` runs these on a cluster."""
 
+import threading
+import time
 import unittest
 import unittest.mock
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import recant
@@ -28,6 +31,28 @@ class Runs(unittest.TestCase):
             return number
 
         self.assertEqual(self.client.transact(invoice), 2)
+
+    def test_quick_transactions_do_not_starve_a_slow_one(self) -> None:
+        keys, done = ["starved/b", "starved/a"], threading.Event()
+        self.client.write({"op": "put", "key": key, "value": 0} for key in keys)
+
+        def add(tx: recant.Transaction, some: list[str], work_s: float) -> None:
+            for record in tx.read(some):
+                time.sleep(work_s)
+                tx.put(record.key, record.value + 1)
+
+        def quickly(key: str) -> None:
+            with connect() as other:
+                while not done.is_set():
+                    other.transact(lambda tx: add(tx, [key], 0))
+
+        with ThreadPoolExecutor() as pool:
+            rivals = pool.map(quickly, keys)
+            try:
+                self.client.transact(lambda tx: add(tx, keys, 0.05))
+            finally:
+                done.set()
+            list(rivals)
 
     def test_a_failure_on_reads_that_cannot_be_checked_is_not_passed_on(self) -> None:
         def fail(tx: recant.Transaction) -> None:

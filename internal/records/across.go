@@ -49,7 +49,7 @@ func (s *Records) transactAcross(ctx context.Context, by Author, bulk bool, requ
 		}
 	}
 	for n, made := range s.across.CommitEach(budget.InLane(ctx, lane), bulk, transactions) {
-		result, writes := &recantpb.WriteResult{Error: made.Err, Txn: made.ID.String()}, requests[places[n]].Writes
+		result, writes := &recantpb.WriteResult{Error: made.Err, Txn: made.ID.String(), OutOfTurnKeys: made.Watched}, requests[places[n]].Writes
 		if results[places[n]] = result; made.ID.Commit != 0 {
 			versions, anchor := made.Versions[:len(writes)], anchorOf(writes)
 			versions[0], versions[anchor] = versions[anchor], versions[0]

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -51,8 +53,16 @@ func checkProjections(s *scenario) {
 		none := mustCall(m, recantpb.RecantClient.Get, &recantpb.GetRequest{Keys: keys, WithReadSet: true, NoValues: true, Grouping: recantpb.Grouping_GROUPING_PART})
 		want(some.Records, "||{}+|"+cut+"+")
 		want(none.Records, "absent|absent|+|+")
-		if some.ReadSet != whole.ReadSet || none.ReadSet != whole.ReadSet {
-			t.Fatal("the read sets differ")
+		marked, err := readset.Decode(some.ReadSet)
+		var versions []*recantpb.Record
+		for _, ref := range marked.Refs {
+			versions = append(versions, &recantpb.Record{Key: ref.Key, Version: ref.Version})
+		}
+		if err != nil || readset.OfRecords(versions) != whole.ReadSet || none.ReadSet != whole.ReadSet {
+			t.Fatal("the read sets differ", err)
+		}
+		if !maps.Equal(marked.InPart, map[string]bool{keys[2]: true, keys[3]: true}) {
+			t.Fatalf("the read set marks %v as parts", marked.InPart)
 		}
 		want(mustCall(m, recantpb.RecantClient.Get, &recantpb.GetRequest{Keys: keys[3:], Fields: fields}).Records, cut+"+")
 		want(mustCall(m, recantpb.RecantClient.Scan, &recantpb.ScanRequest{Prefix: "p/", Fields: fields}).Records, "{}+|"+cut+"+")

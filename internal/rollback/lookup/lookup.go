@@ -81,12 +81,12 @@ func (s *Lookup) handleFirstTarget(ctx context.Context, r *replica.Replica, req 
 	job := s.budget.Start(budget.Rollback, "")
 	defer job.Pause()
 	set, began := target.SetOf(req), time.Now()
-	for c, err := range set.Candidates(ctx, job, r.Store(), fanout.HeldBy(s.rt, r), 0) {
+	for c, err := range set.AllCandidates(ctx, job, r.Store(), fanout.HeldBy(s.rt, r), 0) {
 		if err != nil {
 			return nil, err
 		}
 		if set.Contains(c) || time.Since(began) > longestSearch {
-			return &pb.Stamp{Stamp: uint64(c.Version)}, nil
+			return &pb.Stamp{Stamp: uint64(min(c.Version, set.End()))}, nil
 		}
 	}
 	return never, nil

@@ -108,7 +108,7 @@ func (in inspector) stopsAt(stamp hlc.Timestamp) bool {
 // passing yields the changes up to the cut that pass the selector's filter, until the call stops.
 func (in inspector) passing() iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
-		for c, err := range in.Targets.Candidates(in.Ctx, in.Job, in.Group, in.holds, in.after) {
+		for c, err := range in.Targets.AllCandidates(in.Ctx, in.Job, in.Group, in.holds, in.after) {
 			if (err != nil || in.Targets.Passes(c)) && !yield(c, err) || err != nil || in.stopsAt(c.Version) {
 				return
 			}
@@ -192,7 +192,7 @@ func (in inspector) earlier() error {
 	for i := len(bounds) - 1; i > 0; i-- {
 		sel.From, sel.To = bounds[i-1], bounds[i]
 		set := target.NewSet(sel, in.cut)
-		for c, err := range set.Candidates(in.Ctx, in.Job, in.Group, in.holds, 0) {
+		for c, err := range set.AllCandidates(in.Ctx, in.Job, in.Group, in.holds, 0) {
 			if err != nil && in.Ctx.Err() == nil && sel.GetFrom() <= uint64(in.Group.Floor()) && !errors.Is(err, store.ErrMissing) {
 				in.count(names.Archived)
 				return nil

@@ -132,10 +132,13 @@ func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req 
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
-	if s.linked.Possible() && req.GetAlone() {
+	switch possible := s.linked.Possible(); {
+	case possible && req.GetAlone():
 		j.Alone = true
-	} else if s.linked.Possible() {
+	case possible:
 		j.Together, j.Within = true, by.Prefixes
+	case req.GetFilter().GetKind() == recantpb.ConflictKind_CONFLICT_KIND_LINKED: // nodes of format 2 could not read the record
+		return nil, recantpb.Invalidf("no conflict is linked until the upgrade is finished; an operator does that with `recant cluster finalize`")
 	}
 	if by.IdempotencyKey != "" {
 		if first, err := s.firstResolution(ctx, by, j); err == nil {

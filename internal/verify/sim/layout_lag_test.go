@@ -84,3 +84,18 @@ func TestANodeThatHasNotHeardOfAPartitionDividesNoTransaction(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobForLinkedConflictsWaitsForTheFinalize(t *testing.T) {
+	runUnfinalized(t, oneGroup(3), func(s *scenario) {
+		answer(s, api.Write, &recantpb.WriteRequest{Writes: jobsWrites("rate")})
+		job := &recantpb.CreateResolutionRequest{
+			Id: s.undo("job"), Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP, Filter: &recantpb.ConflictFilter{Kind: recantpb.ConflictKind_CONFLICT_KIND_LINKED},
+		}
+		s.awaitRollback(job.Id)
+		if _, err := call(s.machines[0], api.CreateResolution, job); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
+			t.Errorf("in format 2 the job got %v", err)
+		}
+		answer(s, api.Finalize, &recantpb.FinalizeRequest{})
+		answer(s, api.CreateResolution, job)
+	})
+}

@@ -214,6 +214,9 @@ func (s *Source) serveRows(ctx context.Context, r *replica.Replica, at *sourcepb
 	if err == nil && next == "" {
 		s.held.renew(r.ID(), hlc.Timestamp(at.Cut), holdAfterLastPage)
 	}
+	if len(at.From) == 0 {
+		page = store.MarkRows(page, cluster.Format(at.Format))
+	}
 	return &sourcepb.Rows{Data: page, Next: []byte(next)}, err
 }
 

@@ -71,7 +71,15 @@ func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.Ve
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return report(n.router.Layout(), checkpoint, checks, rows), nil
+	layout := n.router.Layout()
+	v := report(layout, checkpoint, checks, rows)
+	for _, prefix := range checkpoint.Partitions {
+		if v.Intact && checkpoint.Cluster != layout.ID && !layout.Partitions.Cover(prefix) {
+			return nil, recantpb.Invalidf("the backup has the partition %q and this cluster does not, so records there may be old or absent; "+
+				"release 0.2.0 drops partitions, so restore the backup again with this release", prefix)
+		}
+	}
+	return v, nil
 }
 
 // checkGroup checks one of a checkpoint's groups against the replicas of its heirs, and then any that

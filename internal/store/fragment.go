@@ -23,6 +23,8 @@ const (
 	stepLender
 	// stepBlock, from format 3, has a packed block of the data column. The changes that follow take their revisions from it.
 	stepBlock
+	// stepFormat is never in a fragment. See MarkRows.
+	stepFormat
 )
 
 // step is one write in a fragment.

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
@@ -44,4 +45,21 @@ func (g *Group) LoadRows(page []byte, above hlc.Timestamp) error {
 	fragment := append(make([]byte, fragmentHeaderBytes, fragmentHeaderBytes+len(page)), page...)
 	finishFragment(fragment, max(above, g.Applied().Stamp)+1)
 	return g.Load(fragment)
+}
+
+// MarkRows has a group's first page name its format, from format 4. Release 0.2.0 labels any backup that it takes
+// as its own, but like 0.3.0 it refuses to restore such a page.
+func MarkRows(page []byte, f cluster.Format) []byte {
+	if f < cluster.Format4 {
+		return page
+	}
+	return append([]byte{stepFormat, byte(f)}, page...)
+}
+
+// UnmarkRows takes off any such mark, and fails if this build does not read that format.
+func UnmarkRows(page []byte) ([]byte, error) {
+	if len(page) < 2 || page[0] != stepFormat {
+		return page, nil
+	}
+	return page[2:], checkFormat("it", page[1])
 }

@@ -106,6 +106,10 @@ func (h Hash) Extend(changes []*Packed, each func(version hlc.Timestamp, encoded
 
 // EachRow visits the rows in a page from Pin.Rows, until visit fails. Their values alias the page.
 func EachRow(page []byte, visit func(Table, Row) error) error {
+	page, err := UnmarkRows(page)
+	if err != nil {
+		return err
+	}
 	for r := codec.NewReader(page); r.More(); {
 		s := readStep(&r)
 		if r.Failed() || s.kind != stepSetRow {

@@ -76,7 +76,10 @@ func (b *Backup) readRows(ctx context.Context, g int, visit func(page []byte) er
 		if err != nil {
 			return err
 		}
-		if err := visit(page); err != nil {
+		if page, err = store.UnmarkRows(page); err == nil {
+			err = visit(page)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", p.name(), err)
 		}
 	}

@@ -148,22 +148,27 @@ func (l *loader) loadHistory(ctx context.Context, progress *Progress) error {
 		}
 		held, _ := l.stamps(g)
 		return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
-			for _, a := range lineage {
-				if n := slices.IndexFunc(changes, func(c *store.Packed) bool { return c.Version() > a.End.Stamp }); n > 0 {
-					if err := l.loadChanges(g, lineage, changes[:n], a.End.Stamp); err != nil {
-						return err
-					}
-					changes = changes[n:]
-				}
-			}
-			return l.loadChanges(g, lineage, changes, upTo)
+			return l.loadRun(g, lineage, changes, store.Range{After: held, UpTo: upTo})
 		})
 	})
 	return errors.Join(err, l.checkpoint(0))
 }
 
-func (l *loader) loadChanges(g int, lineage store.Lineage, changes []*store.Packed, upTo hlc.Timestamp) error {
-	fragments, err := l.pack(g, changes, upTo)
+// loadRun gives a run, or the rest of one, to the replicas whose stamps are from span's start to below its end.
+func (l *loader) loadRun(g int, lineage store.Lineage, changes []*store.Packed, span store.Range) error {
+	for _, a := range lineage {
+		if n := slices.IndexFunc(changes, func(c *store.Packed) bool { return c.Version() > a.End.Stamp }); n > 0 {
+			if err := l.loadChanges(g, lineage, changes[:n], store.Range{After: span.After, UpTo: a.End.Stamp}); err != nil {
+				return err
+			}
+			changes = changes[n:]
+		}
+	}
+	return l.loadChanges(g, lineage, changes, span)
+}
+
+func (l *loader) loadChanges(g int, lineage store.Lineage, changes []*store.Packed, span store.Range) error {
+	fragments, err := l.pack(g, changes, span.UpTo)
 	if err != nil {
 		return err
 	}
@@ -173,7 +178,7 @@ func (l *loader) loadChanges(g int, lineage store.Lineage, changes []*store.Pack
 		}
 	}
 	return l.toHeirs(g, func(heir int, replica *store.Group) error {
-		if replica.Applied().Stamp >= upTo {
+		if held := replica.Applied().Stamp; held < span.After || held >= span.UpTo {
 			return nil
 		}
 		replica.SealAtSplit(lineage)

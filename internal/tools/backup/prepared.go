@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -213,6 +214,12 @@ func (b *Backup) checkEnd(ctx context.Context, g int, end store.Place) error {
 
 // level brings each replica that ends inside one of the backup's runs to the end of that run.
 func (l *loader) level(ctx context.Context, g int, ends []run) error {
+	lineage, err := l.lineage(g)
+	if err != nil {
+		return err
+	}
+	// The furthest go first, so that none is left between an end and that of its run.
+	slices.SortFunc(ends, func(a, b run) int { return cmp.Compare(b.end().Stamp, a.end().Stamp) })
 	for _, end := range ends {
 		held := end.end().Stamp
 		_, changes, upTo, err := l.runAround(ctx, g, held)
@@ -221,17 +228,7 @@ func (l *loader) level(ctx context.Context, g int, ends []run) error {
 		} else if len(changes) == 0 {
 			continue
 		}
-		fragments, err := l.pack(g, changes[above(changes, held):], upTo)
-		if err != nil {
-			return err
-		}
-		err = l.toHeirs(g, func(heir int, replica *store.Group) error {
-			if replica.Applied().Stamp != held {
-				return nil
-			}
-			return replica.Load(fragments[heir])
-		})
-		if err != nil {
+		if err := l.loadRun(g, lineage, changes[above(changes, held):], store.Range{After: held, UpTo: upTo}); err != nil {
 			return err
 		}
 	}

@@ -174,11 +174,7 @@ func unitsOf(rec *record.Record, sum record.Totals) *recantpb.Units {
 		// Too many keys are known from the start, and too many bytes only as the keys are judged.
 		LargeKeys: max(u.LargeKeys, sum.InLargeUnits), SharedKey: cmp.Or(u.SharedKey, sum.Shared.Key), SplitLarge: u.SplitLarge,
 	}
-	if shown.Linking || u.Added > 0 {
-		if shown.Reach = u.Within; len(u.Within) == 0 {
-			shown.Reach = []string{""}
-		}
-	}
+	shown.Reach = rec.Reach()
 	return shown
 }
 

@@ -282,6 +282,9 @@ func (r *run) finish(a *txnpb.Attempt, verdict *txnpb.Verdict) Result {
 		if err == nil {
 			break
 		}
+		if torn := Torn(result.ID); recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message == torn.Message {
+			return Result{Err: torn}
+		}
 		if !r.mayRepeatAfter(err) {
 			return Result{Err: recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
 				"the transaction has committed as %s, but not all its shards have confirmed that (%v); send it again with the same idempotency key", result.ID, err)}

@@ -11,6 +11,7 @@ func TestTheRepeatOfATornTransactionIsRefusedForGood(t *testing.T) {
 	runRevival(t, func(r *lossAhead) {
 		requests := []*recantpb.TransactRequest{ // the least key decides
 			{IdempotencyKey: []byte("decision"), Writes: jobsWrites(r.keyIn(0, "a/"), r.keyIn(r.apart, "b/"))},
+			{IdempotencyKey: []byte("member"), Writes: jobsWrites(r.keyIn(r.apart, "c/"), r.keyIn(0, "d/"))},
 		}
 		var ids []string
 		r.whileAway(func() {

@@ -226,7 +226,7 @@ func (s *Resolver) startResolution(ctx context.Context, by records.Author, j res
 
 // momentOf checks that a job may start, and returns the moment whose conflicts it resolves.
 func (s *Resolver) momentOf(ctx context.Context, by records.Author, j resolution) (hlc.Timestamp, error) {
-	rec, _, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
+	rec, _, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf, j.action)
 	if err != nil {
 		return 0, err
 	}
@@ -355,9 +355,9 @@ func (s *Resolver) driveResolution(ctx context.Context, _ *term.Term, value []by
 		return err
 	}
 	starter := func() *pb.Author { return &pb.Author{Actor: j.StartedBy, Via: j.Via} }
-	rec, pass, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf)
-	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID { // only release 0.1.0 can have accepted it
-		j.Reason = strings.TrimSpace(j.Reason + " (cancelled by the upgrade from 0.1.0; review the conflicts again)")
+	rec, pass, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf, j.action)
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_INVALID { // it was accepted before an upgrade
+		j.Reason = strings.TrimSpace(j.Reason + " (cancelled by the upgrade; review the conflicts again)")
 		return s.finishResolution(ctx, j, record.Cancelled, starter())
 	} else if err != nil {
 		return err

@@ -15,6 +15,10 @@ import (
 // A unit that would settle a conflict is refused if it read a tainted version of a key whose conflict it does not
 // settle. The trace would leave it open too, but by then its caller has been told that all went well.
 
+// mostScansJudged are enough to stop a job that has its order wrong. Each walks the groups' conflict indexes by itself,
+// so a call's others are left to the trace, which judges any number in one walk.
+const mostScansJudged = 16
+
 // checkSources is for units that have their findings.
 func (x *examination) checkSources(ctx context.Context, units []*recantpb.TransactRequest) error {
 	units = slices.DeleteFunc(slices.Clone(units), func(unit *recantpb.TransactRequest) bool { return !x.wouldSettle(unit) })
@@ -95,7 +99,7 @@ func (x *examination) taintedSources(ctx context.Context, units []*recantpb.Tran
 func (x *examination) scannedSource(ctx context.Context, unit *recantpb.TransactRequest, known map[change.Scan][]string) (_ string, err error) {
 	for _, declared := range unit.Writes[0].Scans { // each write has them all
 		scan, _ := change.ScanOf(declared).Clone()
-		if _, judged := known[scan]; !judged {
+		if _, judged := known[scan]; !judged && len(known) < mostScansJudged {
 			if known[scan], err = x.trace.ScannedKeys(ctx, x.scope.GetPass(), scan.Proto(), x.largestUnit+1, x.scope.GetCaller()); err != nil {
 				return "", err
 			}

@@ -74,7 +74,7 @@ func (s *Store) handleRulesSince(ctx context.Context, r *replica.Replica, p *pb.
 }
 
 // LoadReviewed is LoadEnded for a job, which must take only what a review as of its moment showed. It also returns the pass that shows that.
-func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp) (*Record, *pb.Pass, error) {
+func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp, action recantpb.ResolveAction) (*Record, *pb.Pass, error) {
 	rec, err := s.LoadEnded(ctx, id, asOf)
 	if err != nil {
 		return nil, nil, err
@@ -88,7 +88,9 @@ func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp)
 	}
 	p := s.Traced(rec)
 	if since, err = s.RulesSince(ctx, p); asOf != 0 && asOf < since {
-		p.Repairs = false
+		if p.Repairs = false; action == recantpb.ResolveAction_RESOLVE_ACTION_RESTORE { // it could bring back a tainted value
+			err = recantpb.Invalidf("at %s, rollback %s was still judged by the rules from before format 4; review its conflicts again, and give that list's as_of", asOf, id)
+		}
 	}
 	return rec, p, err
 }

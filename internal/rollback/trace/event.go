@@ -37,9 +37,12 @@ const (
 	// Drawing is added to an Edit that is another rollback's resolve, and to a Resolve that is a repair (repairs.go).
 	// Its reads may have older versions of its own key.
 	Drawing Kind = 1 << 5
+	// OldRestore is added, with Drawing, to a Resolve from before format 4 that may have brought back a version above the cut.
+	// It took that for clean, and is tainted if that is.
+	OldRestore Kind = 1 << 4
 )
 
-func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional | Drawing) }
+func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional | Drawing | OldRestore) }
 
 // reads reports whether declared reads and scans can taint the event.
 func (k Kind) reads() bool { return k.plain() <= Overwrite || k.isRepair() }

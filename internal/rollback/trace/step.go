@@ -91,6 +91,10 @@ func (s *step) blame(number uint32, c cause) {
 	switch {
 	case !s.list[number].kind.isRepair() || c.place == lostPlace:
 		s.taint(number)
+	case s.list[number].kind&OldRestore != 0:
+		if s.part.Cut < c.version && c.version < s.list[number].follows {
+			s.taint(number)
+		}
 	case c.place < firstScanPlace && !s.tainted[number]:
 		s.suspicions = append(s.suspicions, suspicion{number, change.Ref{Key: string(c.key), Version: c.version}})
 	}

@@ -187,6 +187,11 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 			if source.set, err = source.set.With(ctx, s.rt, r, targets.GetLinks()); err != nil {
 				return err
 			}
+			if table.FollowsRepairs(p) {
+				if source.rulesSince, err = s.rollbacks.RulesSince(ctx, p); err != nil {
+					return err
+				}
+			}
 			return source.learnLosses(ctx, s.lookup)
 		},
 		Shared: func(ctx context.Context, id uint64) (*trace.Window, error) { return all.shared.seenBy(ctx, id, source) },

@@ -30,6 +30,8 @@ type source struct {
 	labels target.Labels
 	// losses is nil unless the pass lists what was built on those. For no pass it has all that may be lost.
 	losses *lookup.Losses
+	// rulesSince is above the resolves that were drafted by the rules before format 4, if the pass has that format's.
+	rulesSince hlc.Timestamp
 }
 
 func (s *source) KindOf(c *change.Change) trace.Kind {
@@ -52,6 +54,8 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 		return trace.Revert | late
 	case c.Op == change.Resolve && own && table.FollowsRepairs(s.pass) && readsOthers(c):
 		return trace.Resolve | trace.Drawing | late
+	case c.Op == change.Resolve && own && c.Commit() < s.rulesSince && len(c.Drawn()) > 0:
+		return trace.Resolve | trace.Drawing | trace.OldRestore | late
 	case c.Op == change.Resolve && own:
 		return trace.Resolve | late
 	case c.Op == change.Resolve:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"iter"
 	"strings"
 	"testing"
@@ -36,7 +37,7 @@ func TestARepairThatReadABadValueIsRefused(t *testing.T) {
 }
 
 func checkRepairsSources(s *scenario) {
-	f, ctx := s.openFirm(0), s.t.Context()
+	f, ctx := &firm{scenario: s, client: s.dial()}, s.t.Context()
 	defer f.client.Close()
 	rate := f.create(client.Write{Key: "rate", Value: []byte("9"), Run: "bad"})
 	derive := func(key, value string, from client.Ref) client.Ref {
@@ -79,4 +80,28 @@ func checkRepairsSources(s *scenario) {
 	if open := f.openKeys(id); open != nil {
 		s.t.Errorf("%q are still open", open)
 	}
+}
+
+func TestRepairsPastTheScansThatAreCheckedStayOpen(t *testing.T) {
+	withDerivedPairs(t, 1, func(f *firm, id string, pairs [][]client.Ref) {
+		repairs := &recantpb.WriteRequest{}
+		for i := range 20 {
+			total := f.create(client.Write{Key: fmt.Sprint("total/", i), Value: []byte("9"), Reads: pairs[0]})
+			repairs.Writes = append(repairs.Writes, &recantpb.Write{
+				Op: client.OpPut, Key: total.Key, Value: []byte("1"), IfVersion: uint64(total.Version), Resolves: id,
+				Scans: []*recantpb.ScanRange{{Prefix: "cash/", Field: "n", Equals: []byte("1"), AsOf: uint64(total.Version)}},
+			})
+		}
+		for i, result := range answer(f.scenario, api.Write, repairs).Results {
+			if (result.Error == nil) != (i >= 16) {
+				f.t.Errorf("repair %d got %v", i, result.Error)
+			}
+		}
+		if open := f.openKeys(id); len(open) != 22 {
+			f.t.Errorf("only %q are open", open)
+		}
+		if r, err := get(f.machines[0], "total/19"); len(r.GetOpenConflicts()) != 1 {
+			f.t.Errorf("a tainted repair has no mark: %v, %v", r, err)
+		}
+	})
 }

@@ -36,6 +36,9 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	write(reading("source"), "read")
 	write(reading("source"), "member", "invoice")
 	write(reading("invoice"), "payment")
+	write(reading("read"), "bill")
+	write(reading("rate"), "bill")
+	must(c.Resolve(ctx, &pb.ResolveRequest{Id: id, Key: "bill", Action: pb.ResolveAction_RESOLVE_ACTION_RESTORE, IfVersion: uint64(heads["bill"].Version)}))
 	write(scanning("scan/", "", ""), "scan/1")
 	write(scanning("lookup/", "n", "9"), "lookup/1")
 	write(scanning("sound/", "n", "9"), "sound/1", "sound/2", "receipt")
@@ -56,7 +59,7 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	restartAll(3)
 	s.run(next, "cluster", "finalize")
 
-	hidden := []string{"invoice", "lookup/1", "member", "payment", "read", "scan/1"}
+	hidden := []string{"bill", "invoice", "lookup/1", "member", "payment", "read", "scan/1"}
 	want := func(keys []string) {
 		s.eventually("the open conflicts are marked", func() bool {
 			for key := range heads {
@@ -75,6 +78,9 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 		must(c.WaitResolution(ctx, id, job.Id, nil))
 	}
 	want(hidden)
+	if _, err := c.CreateResolution(ctx, &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_RESTORE, AsOf: reviewed.AsOf}); client.CodeOf(err) != client.CodeInvalid {
+		t.Errorf("a restore by the old review got %v", err)
+	}
 	keepAll(reviewed.AsOf) // that review showed none of them
 	restartAll(newestFormat)
 	want(hidden)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"sync"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// maxFetchedBytes is several times what one transaction reads, so one that is repeated finds all that it asked for before.
+// maxFetchedBytes are kept beside the records that a fragment is still to be repeated with.
 const maxFetchedBytes = 16 << 20
 
 // unfetched is a Writer's error for a record that it would have to wait for. It holds its group's write lock,
@@ -36,7 +37,31 @@ func (u unfetched) Unwrap() error {
 type fetchedRecords struct {
 	mu      sync.Mutex
 	records map[recordID][]byte
-	bytes   int
+	// wanted counts, for a record, the calls of Fetching that have asked for it. bytes is the size of the other records.
+	wanted map[recordID]int
+	bytes  int
+}
+
+// want keeps a record, once it has been fetched, until release is called. A fragment that lost one could go on asking for ever.
+func (f *fetchedRecords) want(id recordID) (release func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.wanted == nil {
+		f.wanted = map[recordID]int{}
+	}
+	f.wanted[id]++
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.wanted[id]--; f.wanted[id] > 0 {
+			return
+		}
+		delete(f.wanted, id)
+		if f.bytes += cap(f.records[id]) + 64; f.bytes > maxFetchedBytes {
+			maps.DeleteFunc(f.records, func(id recordID, _ []byte) bool { return f.wanted[id] == 0 })
+			f.bytes = 0
+		}
+	}
 }
 
 // storedRecord is Group.record, but never waits for the archive.
@@ -67,25 +92,17 @@ func (u unfetched) fetch() error {
 	f := &u.writer.fetched
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.records == nil || f.bytes > maxFetchedBytes {
-		f.records, f.bytes = map[recordID][]byte{}, 0
+	if f.records == nil {
+		f.records = map[recordID][]byte{}
 	}
-	f.records[u.id], f.bytes = record, f.bytes+cap(record)+64
-	return nil
-}
-
-// Unfetched returns nil, unless a transaction has failed for want of an archived record. The result then
-// fetches that, and must be called with no lock held. After it, the transaction can be run again.
-func Unfetched(err error) (fetch func() error) {
-	if wanted, ok := errors.AsType[unfetched](err); ok {
-		return wanted.fetch
-	}
+	f.records[u.id] = record
 	return nil
 }
 
 // Delayed reports whether a fragment has failed for something that Fetching waits for.
 func Delayed(err error) bool {
-	return IsLocked(err) || Unfetched(err) != nil
+	_, lacking := errors.AsType[unfetched](err)
+	return lacking || IsLocked(err)
 }
 
 // Fetching runs a fragment until it has any archived history that it needs, as one that reverts an old change may, and finds
@@ -105,8 +122,9 @@ func Fetching(ctx context.Context, transact func() error) error {
 			if _, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}}, 0); ctx.Err() == nil {
 				continue // if the key has become stuck, a batch can now fail that item alone
 			}
-		} else {
-			err = Unfetched(err)()
+		} else if u, lacking := errors.AsType[unfetched](err); lacking {
+			defer u.writer.fetched.want(u.id)()
+			err = u.fetch()
 		}
 		if err != nil {
 			return err

@@ -23,8 +23,9 @@ type swap struct{ replaces, restores hlc.Timestamp }
 func (w *worker) measure(ctx context.Context, j *pb.Judged, t *tied, s swap) error {
 	g := w.replica.Store()
 	joined, ofUnit := t.GetSeveral() || t.targets > 1, t.first.op == change.Revert || t.first.op == change.Resolve
+	archived := s.restores != 0 && s.restores <= g.Floor()
 	// Only then does a revert touch its values, which bears on how many may share a commit.
-	laborious := !w.req.GetPass().GetDry() && (g.Indexed(t.GetKey()) || s.restores != 0 && s.restores <= g.Floor())
+	laborious := !w.req.GetPass().GetDry() && (g.Indexed(t.GetKey()) || archived)
 	whole := w.format >= cluster.Format4 && (joined || ofUnit || laborious)
 	if !joined && !whole {
 		return nil
@@ -36,6 +37,7 @@ func (w *worker) measure(ctx context.Context, j *pb.Judged, t *tied, s swap) err
 	}
 	if whole && err == nil {
 		replaced, err = g.Value(s.replaces)
+		j.Archived = archived
 		j.OldBytes, j.IndexBytes = uint32(len(replaced)+len(restored))-j.GetBytes(), uint32(g.Catalog().RowBytes(t.GetKey(), replaced, restored))
 	}
 	w.job.Handled(len(replaced) + len(restored))
@@ -48,6 +50,20 @@ func sizeOf(keys []judged, notesEach int) (size footprint.Size) {
 		size = size.Plus(footprint.Size{Old: int(k.GetOldBytes()), New: int(k.GetBytes()), Notes: len(k.GetTie().GetKey()) + notesEach, Index: int(k.GetIndexBytes())})
 	}
 	return size
+}
+
+// archivedWork is added for each value from the archive. Its fragment is repeated for it, and it may be built from a far larger one.
+const archivedWork = 32 << 10
+
+// workOf returns what a unit's reverts take of a bundle.
+func workOf(reverts []*pb.Judged, size footprint.Size) int {
+	work := size.Work()
+	for _, j := range reverts {
+		if j.GetArchived() {
+			work += archivedWork
+		}
+	}
+	return work
 }
 
 // countLarge adds a key of a unit that is too large to a tally.

@@ -135,7 +135,7 @@ func (d *unitDriver) attempt(ctx context.Context, batch uint32, units []uint32, 
 	for _, unit := range slices.Sorted(maps.Keys(byUnit)) {
 		size := sizeOf(byUnit[unit], len(header))
 		if fates[unit] = fateOf(byUnit[unit], size); len(fates[unit].reverts) > 0 && !order.GetPass().GetDry() {
-			bundles.add(unit, fates[unit].reverts, size.Work())
+			bundles.add(unit, fates[unit].reverts, workOf(fates[unit].reverts, size))
 		}
 	}
 	undos := make([]*txn.Transaction, len(bundles.all))

@@ -581,8 +581,10 @@ type Judged struct {
 	// The size of the value that it restores. It is zero if the unit's one transaction replaced that, and so had room for it.
 	Bytes uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Since format 4: the size of its values before and after, less those bytes, and of its rows in indexes.
-	OldBytes      uint32 `protobuf:"varint,8,opt,name=old_bytes,json=oldBytes,proto3" json:"old_bytes,omitempty"`
-	IndexBytes    uint32 `protobuf:"varint,9,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	OldBytes   uint32 `protobuf:"varint,8,opt,name=old_bytes,json=oldBytes,proto3" json:"old_bytes,omitempty"`
+	IndexBytes uint32 `protobuf:"varint,9,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// Since format 4: the value that it restores may have to come from the archive.
+	Archived      bool `protobuf:"varint,10,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +680,13 @@ func (x *Judged) GetIndexBytes() uint32 {
 		return x.IndexBytes
 	}
 	return 0
+}
+
+func (x *Judged) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
 }
 
 type JudgeResponse struct {
@@ -1654,7 +1663,7 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x05order\x18\x01 \x01(\v2\x1e.recant.rollback.DecideRequestR\x05order\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05units\x18\x03 \x03(\rR\x05units\x12\x12\n" +
-	"\x04call\x18\x04 \x01(\x06R\x04call\"\x96\x02\n" +
+	"\x04call\x18\x04 \x01(\x06R\x04call\"\xb2\x02\n" +
 	"\x06Judged\x12&\n" +
 	"\x03tie\x18\x01 \x01(\v2\x14.recant.rollback.TieR\x03tie\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x06R\x04head\x12,\n" +
@@ -1665,7 +1674,9 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x05bytes\x18\a \x01(\rR\x05bytes\x12\x1b\n" +
 	"\told_bytes\x18\b \x01(\rR\boldBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\t \x01(\rR\n" +
-	"indexBytes\"h\n" +
+	"indexBytes\x12\x1a\n" +
+	"\barchived\x18\n" +
+	" \x01(\bR\barchived\"h\n" +
 	"\rJudgeResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12+\n" +
 	"\x04keys\x18\x02 \x03(\v2\x17.recant.rollback.JudgedR\x04keys\x12\x16\n" +

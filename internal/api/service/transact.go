@@ -110,6 +110,7 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 	if err := cmp.Or(c.prepareReads(&shared), onPart); err != nil {
 		return 0, err
 	}
+	unchecked := 0
 	for i, w := range t.Writes {
 		w.Run, w.Reason = cmp.Or(w.Run, t.Run), cmp.Or(w.Reason, t.Reason)
 		if err := cmp.Or(
@@ -119,7 +120,7 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 		); err != nil {
 			return 0, forKey(w.Key, err)
 		}
-		if err := c.shareReads(w, &shared); err != nil {
+		if err := c.shareReads(w, &shared, &unchecked, i == len(t.Writes)-1); err != nil {
 			return 0, forKey(w.Key, about("with the rest of its transaction", err))
 		}
 	}
@@ -139,12 +140,13 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 }
 
 // shareReads adds what a write declares to what its transaction does, and holds the whole to the limits of one write.
-func (c Caller) shareReads(w, shared *recantpb.Write) error {
-	if len(w.Reads)+len(w.Scans) == 0 {
+// It looks at the whole only now and then, so that the work follows the request's size.
+func (c Caller) shareReads(w, shared *recantpb.Write, unchecked *int, last bool) error {
+	shared.Reads, shared.Scans = append(shared.Reads, w.Reads...), append(shared.Scans, w.Scans...)
+	if *unchecked += len(w.Reads) + len(w.Scans); *unchecked == 0 || *unchecked < recantpb.MaxReads && !last {
 		return nil
 	}
-	shared.Reads = change.RefProtos(change.SortRefs(change.AppendRefs(change.AppendRefs(nil, shared.Reads), w.Reads)))
-	shared.Scans = slices.Concat(shared.Scans, w.Scans)
+	shared.Reads, *unchecked = change.RefProtos(change.SortRefs(change.AppendRefs(nil, shared.Reads))), 0
 	return c.prepareReads(shared)
 }
 

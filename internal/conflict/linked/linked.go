@@ -5,11 +5,12 @@ package linked
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/footprint"
+	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -19,6 +20,10 @@ const (
 	// maxMembers bounds the changes of transactions that one search reads, and membersAtOnce those that it asks for in one call.
 	maxMembers    = 50_000
 	membersAtOnce = 4000
+	// keysAtOnce bound the values and names that are on their way, however many groups have them.
+	keysAtOnce = 32
+	// maxNameBytes of actors and fields are kept for a review, which is several times what a detail shows.
+	maxNameBytes = 1 << 20
 )
 
 // Set is some conflicts that transactions join.
@@ -48,9 +53,10 @@ type search struct {
 	maxKeys int
 	keys    map[string]*candidate
 	// queue has one member of each transaction that is in met, and has yet to be followed.
-	met            map[change.TxnID]bool
-	queue          []*pb.Member
-	members, bytes int
+	met                map[change.TxnID]bool
+	queue              []*pb.Member
+	members, nameBytes int
+	size               footprint.Size
 }
 
 type candidate struct {
@@ -78,13 +84,30 @@ func Find(ctx context.Context, source Source, key string, maxKeys int) (*Set, er
 }
 
 func (s *search) examine(ctx context.Context, keys []string) error {
-	found, err := s.source.Examine(ctx, keys, recantpb.MaxTransactionBytes-s.bytes)
-	for _, e := range found {
-		s.keys[e.GetKey()] = &candidate{Examined: e}
-		s.members, s.bytes = s.members+len(e.GetMembers()), s.bytes+len(e.GetDraft().GetValue())
-		s.TooLarge = s.TooLarge || e.GetTooMuch() || s.members > maxMembers || s.bytes > recantpb.MaxTransactionBytes
+	for some := range slices.Chunk(keys, keysAtOnce) {
+		found, err := s.source.Examine(ctx, some, recantpb.MaxTransactionBytes-s.size.New)
+		for _, e := range found {
+			s.take(e)
+		}
+		if err != nil || s.TooLarge {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+func (s *search) take(e *pb.Examined) {
+	s.keys[e.GetKey()] = &candidate{Examined: e}
+	s.members, s.size = s.members+len(e.GetMembers()), s.size.Plus(sizeOf(e))
+	s.TooLarge = s.TooLarge || e.GetTooMuch() || s.members > maxMembers || !s.size.FitsUnit()
+	for _, names := range []*[]string{&e.Actors, &e.Fields} {
+		for _, name := range *names {
+			s.nameBytes += len(name)
+		}
+		if s.nameBytes > maxNameBytes && len(*names) > 0 {
+			*names = []string{review.Unread}
+		}
+	}
 }
 
 func (s *search) join(c *candidate) {
@@ -141,7 +164,7 @@ func (c *candidate) takesBack(m *pb.Member) bool {
 func (s *Set) Obstacle() string {
 	switch {
 	case s.TooLarge:
-		return fmt.Sprintf("transactions link it to more than one resolve can settle, which is %d keys and %d MiB", recantpb.MaxUnitKeys, recantpb.MaxTransactionBytes>>20)
+		return "transactions link it to more than one resolve can settle, which is " + footprint.UnitLimits()
 	case s.Torn:
 		return "that would take back a part of a transaction, whose other changes are in no open conflict"
 	}

@@ -72,6 +72,7 @@ type examiner struct {
 	*index.View
 	req                    *pb.ExamineRequest
 	membersLeft, bytesLeft int
+	format                 cluster.Format
 }
 
 func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.ExamineRequest) (*pb.ExamineResponse, error) {
@@ -90,7 +91,7 @@ func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.
 		return resp, err
 	}
 	view, err := f.index.Open(ctx, r, req.GetScope(), job)
-	x := &examiner{view, req, maxMembers, int(req.GetDraftBytes())}
+	x := &examiner{view, req, maxMembers, int(req.GetDraftBytes()), f.rt.Layout().ActiveFormat()}
 	for _, e := range resp.Keys {
 		if err == nil {
 			err = x.examine(e)
@@ -139,6 +140,7 @@ func (x *examiner) examine(e *pb.Examined) error {
 		}
 		if err == nil {
 			e.Actors, e.Fields, e.NoMerge = found.Actors, found.Fields, found.NoMerge
+			x.foresee(e, c)
 		}
 		return err
 	}
@@ -147,6 +149,8 @@ func (x *examiner) examine(e *pb.Examined) error {
 		return err
 	}
 	e.Draft, e.NoMerge, err = x.Draft(c, x.req.GetAction(), nil, x.req.GetPurpose() == pb.ExamineRequest_BULK)
-	x.bytesLeft -= len(e.GetDraft().GetValue())
+	if x.bytesLeft -= len(e.GetDraft().GetValue()); err == nil {
+		e.IndexBytes, err = x.indexBytes(e.GetKey(), e.GetDraft())
+	}
 	return err
 }

@@ -31,7 +31,12 @@ func testNamedFields(c caller) {
 		c := c.on(node)
 		one := c.call("GET", recordPath(key)+"?"+query, nil).ok()
 		same(c.T, "a get", describe(decode[shown](one)), cut)
-		same(c.T, "its read set", one.readSet(), c.get(key).readSet())
+		declared := func(short, readSet string) []ref {
+			c.saveWith(short, readSet).ok()
+			return c.history().newest(c.name(short)).Reads
+		}
+		same(c.T, "what its read set declares", declared(fmt.Sprint("on-part/", node), one.readSet()), declared(fmt.Sprint("on-whole/", node), c.get(key).readSet()))
+		c.put(key, object{"value": 1, "if_version": decode[shown](one).Version, "read_sets": []string{one.readSet()}}).fails("invalid")
 		same(c.T, "a scan", records(c.call("GET", "/v1/records?prefix="+url.QueryEscape(c.name("p/"))+"&"+query, nil)), []string{cut})
 		same(c.T, "a read", records(c.call("POST", "/v1/read", object{"keys": keys, "fields": fields, "values": true})), []string{cut, "16  false false", "0  false false"})
 		same(c.T, "versions", records(c.call("POST", "/v1/read", object{"keys": keys, "values": false})), []string{"16  false false", "16  false true", "0  false true"})

@@ -87,25 +87,26 @@ func SameNodes(a, b []NodeID) bool { return len(a) == len(b) && len(Without(a, b
 // Changes lead from one version of a layout to a later one. Their size is that of what changed, so
 // a large cluster does not send every node its whole layout at each step.
 type Changes struct {
-	Epoch        string               `json:"epoch,omitempty"`
-	From         uint64               `json:"from"`
-	Version      uint64               `json:"version"`
-	ReplaceAfter time.Duration        `json:"replace_after_ns"`
-	Archive      Archive              `json:"archive,omitzero"`
-	Format       Format               `json:"format,omitempty"`
-	Nodes        []Node               `json:"nodes,omitempty"`
-	Wanted       map[GroupID][]NodeID `json:"wanted,omitempty"`
-	Placed       map[GroupID]uint64   `json:"placed,omitempty"`
-	Moves        map[GroupID]Move     `json:"moves,omitempty"`
-	Dividing     []GroupID            `json:"dividing,omitempty"`
-	Planned      Ranges               `json:"planned,omitempty"`
-	LeastGroups  uint32               `json:"least_groups,omitempty"`
-	Configured   uint64               `json:"configured,omitempty"`
-	Gaps         []Gap                `json:"gaps,omitempty"`
-	Branches     Branches             `json:"branches,omitempty"`
-	BranchTerm   uint64               `json:"branch_term,omitempty"`
-	Partitions   recantpb.Partitions  `json:"partitions,omitempty"`
-	Declaring    Declaration          `json:"declaring,omitzero"`
+	Epoch           string               `json:"epoch,omitempty"`
+	From            uint64               `json:"from"`
+	Version         uint64               `json:"version"`
+	ReplaceAfter    time.Duration        `json:"replace_after_ns"`
+	Archive         Archive              `json:"archive,omitzero"`
+	Format          Format               `json:"format,omitempty"`
+	Nodes           []Node               `json:"nodes,omitempty"`
+	Wanted          map[GroupID][]NodeID `json:"wanted,omitempty"`
+	Placed          map[GroupID]uint64   `json:"placed,omitempty"`
+	Moves           map[GroupID]Move     `json:"moves,omitempty"`
+	Dividing        []GroupID            `json:"dividing,omitempty"`
+	Planned         Ranges               `json:"planned,omitempty"`
+	LeastGroups     uint32               `json:"least_groups,omitempty"`
+	Configured      uint64               `json:"configured,omitempty"`
+	Gaps            []Gap                `json:"gaps,omitempty"`
+	InheritedEpochs uint64               `json:"inherited_epochs,omitempty"`
+	Branches        Branches             `json:"branches,omitempty"`
+	BranchTerm      uint64               `json:"branch_term,omitempty"`
+	Partitions      recantpb.Partitions  `json:"partitions,omitempty"`
+	Declaring       Declaration          `json:"declaring,omitzero"`
 
 	PartitionedAt map[string]hlc.Timestamp `json:"partitioned_at,omitempty"`
 	// Ranges and Former are whole, and are left out unless a group has been split since From.
@@ -118,7 +119,8 @@ func (l *Layout) Since(version uint64) *Changes {
 	c := &Changes{
 		From: version, Version: l.Version, ReplaceAfter: l.ReplaceAfter, Archive: l.Archive, Format: l.Format, Moves: l.Moves,
 		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups, Configured: l.Configured,
-		Epoch: l.Epoch, Gaps: l.Gaps, Branches: l.Branches, BranchTerm: l.BranchTerm, Partitions: l.Partitions, Declaring: l.Declaring, PartitionedAt: l.PartitionedAt,
+		Epoch: l.Epoch, Gaps: l.Gaps, InheritedEpochs: l.InheritedEpochs,
+		Branches: l.Branches, BranchTerm: l.BranchTerm, Partitions: l.Partitions, Declaring: l.Declaring, PartitionedAt: l.PartitionedAt,
 	}
 	if len(l.Former) > 0 && slices.ContainsFunc(l.Ranges, func(r Range) bool { return r.Epoch > version }) {
 		c.Ranges, c.Former = l.Ranges, l.Former
@@ -150,6 +152,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 		return nil, errBadChanges
 	}
 	next := l.draft()
+	next.InheritedEpochs = c.InheritedEpochs
 	next.Version, next.ReplaceAfter, next.Format, next.Moves, next.Configured = c.Version, c.ReplaceAfter, c.Format, c.Moves, c.Configured
 	next.Archive, next.Planned, next.Dividing, next.LeastGroups = c.Archive, c.Planned, c.Dividing, c.LeastGroups
 	next.Gaps, next.Branches, next.BranchTerm = c.Gaps, c.Branches, c.BranchTerm

@@ -28,3 +28,21 @@ func TestAnInheritedGapDoesNotSayWhereHistoriesParted(t *testing.T) {
 	p := mustMake(t, reports...)
 	equal(t, PartedAt(p.Layout, 0), p.Layout.LastRecovery().At)
 }
+
+func TestEveryNodeHearsOfTheEpochsThatAFinalizeReserves(t *testing.T) {
+	old := restored()[0].Layout
+	old.InheritedEpochs, old.Format = 0, cluster.Format3
+	finalized, err := old.Amend(func(draft *cluster.Layout) error {
+		draft.Format = cluster.Format4
+		draft.ReserveInheritedEpochs()
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	heard, err := old.With(finalized.Since(old.Version))
+	if err != nil {
+		t.Fatal(err)
+	}
+	equal(t, heard.EpochAfter(0), 3)
+}

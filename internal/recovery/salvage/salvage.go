@@ -56,8 +56,10 @@ func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
 		}
 		if r := runs[c.Key]; c.Version == r.last && (r.base != 0 || len(c.Value) > 0) && !recantpb.IsSystemKey(c.Key) {
 			it := itemOf(c, r.base)
-			it.Reads, it.Scans = builtOn.of(ref{c.Key, c.Version}, ref{c.Key, r.base})
 			it.Together = sets.of(c.Key)
+			it.Reads, it.Scans = builtOn.of(ref{c.Key, c.Version}, ref{c.Key, r.base}, func(key string) bool {
+				return key == c.Key || it.Together != "" && sets.of(key) == it.Together
+			})
 			if err := apijson.Encode(w, it); err != nil {
 				return err
 			}

@@ -45,10 +45,11 @@ func declarable(scan *recantpb.ScanRange) *recantpb.ScanRange {
 }
 
 // of returns what a row must declare, apart from the version that it replaces, for a rollback to reach it as it would have reached a salvaged change.
-// The cluster has no salvaged version, so each read of one stands for what that was built on.
+// The cluster has no salvaged version, so each read of one brings in what that was built on.
 //
-// Past what a write may declare, the row declares the salvaged change itself. That is a read of a lost version, so the recovery's trace lists it for review.
-func (s sources) of(salvaged, replaced ref) (reads []*recantpb.Ref, scans []*recantpb.ScanRange) {
+// The recovery's trace lists for review a row that declares a lost version. So a row keeps such a read unless that key comes back together with it,
+// as nothing else would tie it to the key's new version. Past what a write may declare, it declares the salvaged change itself.
+func (s sources) of(salvaged, replaced ref, together func(key string) bool) (reads []*recantpb.Ref, scans []*recantpb.ScanRange) {
 	seen, seenScans := map[ref]bool{replaced: true}, map[change.Scan]bool{}
 	for queue := []ref{salvaged}; len(queue) > 0; queue = queue[1:] {
 		fitReads, fitScans := reads, scans
@@ -56,9 +57,11 @@ func (s sources) of(salvaged, replaced ref) (reads []*recantpb.Ref, scans []*rec
 			if seen[read] || read.version == 0 {
 				continue
 			}
-			if _, lost := s[read]; lost {
+			_, lost := s[read]
+			if lost {
 				queue = append(queue, read)
-			} else {
+			}
+			if !lost || !together(read.key) {
 				reads = append(reads, &recantpb.Ref{Key: read.key, Version: read.version})
 			}
 			seen[read] = true

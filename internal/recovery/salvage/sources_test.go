@@ -39,7 +39,7 @@ func TestARowDeclaresWhatItsLostChangesWereBuiltOn(t *testing.T) {
 		{Key: "total", Prev: 10, Version: 14, Value: []byte("2")},
 		{Key: "undone", Prev: 5, Version: 15, Value: []byte("1"), Op: pb.Op_OP_REVERT, Restores: 4},
 	})
-	for key, want := range map[string]string{"premium": `rate@0000000000000001 "p/"@0000000000000003`, "total": "", "undone": "undone@0000000000000004 "} {
+	for key, want := range map[string]string{"premium": `total@000000000000000a rate@0000000000000001 "p/"@0000000000000003`, "total": "", "undone": "undone@0000000000000004 "} {
 		got := ""
 		for _, read := range rows[key].Reads {
 			got += readable.Ref(read) + " "

@@ -5,4 +5,5 @@
 - **Cause:** Linked conflicts must all be written, and no delete of an absent record passed.
 - **Fix:** A delete that is a resolve passes on a deleted record, as `keep` does.
 - **Cost:** None.
+- **Left:** In a client's transaction function, a delete of an absent record still fails before it is sent. Use `Commit`, or Python's `commit`.
 - **Test:** `TestARepairKeepsALinkedRecordDeleted`.

@@ -228,7 +228,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	registerEpochMetrics(n.metrics, n.keeper, n.hasSalvage.Load)
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
-	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.signIn.Repair, n.control.RepairPartitions, query.Repair)
+	rollbacks.repairs.RecordSteps = append(rollbacks.repairs.RecordSteps, n.signIn.Repair)
+	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.control.RepairPartitions, query.Repair)
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay

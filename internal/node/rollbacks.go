@@ -64,6 +64,6 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 		Decider: decider, Trace: traces, Index: indexes, Lists: lists, Linked: finder, Transactions: recs.Transactions(),
 	})
 	repairs := repair.New(rt, host, sys, terms)
-	repairs.Steps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps
+	repairs.RecordSteps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps
 	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms}
 }

@@ -37,8 +37,8 @@ func gapsOf(layout *cluster.Layout, rec *record.Record) []*recantpb.Gap {
 }
 
 // TraceGaps starts a rollback that reverts nothing, and lists as conflicts the changes that were built on what some gaps have lost.
-// Each epoch has one, and another for the gaps that are found later.
-func (s *Rollbacks) TraceGaps(ctx context.Context, gaps []cluster.Gap) error {
+// Each epoch has one, and another for the gaps that are found later. One that cannot be read holds up no other epoch's.
+func (s *Rollbacks) TraceGaps(ctx context.Context, gaps []cluster.Gap) (failed error) {
 	for left, taken := slices.Clone(gaps), map[uint64]int{}; len(left) > 0; {
 		epoch := left[0].Epoch
 		id := fmt.Sprint(idPrefix, "recovery-", epoch)
@@ -50,13 +50,14 @@ func (s *Rollbacks) TraceGaps(ctx context.Context, gaps []cluster.Gap) error {
 			rec, err = s.createTrace(ctx, id, slices.DeleteFunc(slices.Clone(left), func(g cluster.Gap) bool { return g.Epoch != epoch }))
 		}
 		if err != nil {
-			return err
+			left, failed = slices.DeleteFunc(left, func(g cluster.Gap) bool { return g.Epoch == epoch }), err
+			continue
 		}
 		left = slices.DeleteFunc(left, func(g cluster.Gap) bool {
 			return slices.ContainsFunc(rec.Selector.GetGaps(), func(traced *recantpb.Gap) bool { return proto.Equal(traced, g.Proto()) })
 		})
 	}
-	return nil
+	return failed
 }
 
 func (s *Rollbacks) createTrace(ctx context.Context, id string, gaps []cluster.Gap) (_ *record.Record, err error) {

@@ -3,8 +3,8 @@ package rollback
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -15,7 +15,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/internal/system/repair"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -41,11 +40,40 @@ func Repair(ctx context.Context, shards *repair.Shards) error {
 	}
 	ids, err := shards.Folders(ctx, store.Rollbacks, idPrefix)
 	for _, id := range ids {
-		if err == nil && !known[id] {
+		if err == nil && !known[id] && !shards.PassesOver(record.Prefix+id) {
 			err = replaceLost(ctx, shards, id)
 		}
 	}
+	for some := range slices.Chunk(ids, tracesAtOnce) {
+		if err == nil {
+			err = unsettleTraces(ctx, shards, some)
+		}
+	}
 	return err
+}
+
+const tracesAtOnce = 256
+
+// unsettleTraces has them checked again. A group that has gone back would take the driver's word that it has saved all its spans.
+func unsettleTraces(ctx context.Context, shards *repair.Shards, ids []string) error {
+	unsettled, drivers := trace.Unsettled(), map[string]cluster.GroupID{}
+	for _, id := range ids {
+		for _, p := range passesOf(id) {
+			drivers[table.TraceRows(p)+unsettled.Key] = shards.Layout.GroupOf(record.Prefix + id)
+		}
+	}
+	rows := slices.Sorted(maps.Keys(drivers))
+	groups, err := shards.Named(ctx, store.Rollbacks, rows)
+	if err != nil {
+		return err
+	}
+	var edits repair.Edits
+	for _, row := range rows {
+		if groups[drivers[row]][row] != nil {
+			edits.Add(drivers[row], store.Rollbacks, row, unsettled.Value)
+		}
+	}
+	return shards.Set(ctx, edits)
 }
 
 func passesOf(id string) []*pb.Pass {
@@ -54,33 +82,25 @@ func passesOf(id string) []*pb.Pass {
 
 func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Record) error {
 	var names []string
-	unsettled := trace.Unsettled()
 	for _, rec := range recs {
 		names = append(names, table.FenceRow(rec.ID))
 		if links := rec.Units.Links(); links != nil {
 			names = append(names, table.WholeLinksRow(links))
 		}
 		for _, p := range passesOf(rec.ID) {
-			names = append(names, table.TallyRow(p), table.TraceRows(p)+unsettled.Key)
+			names = append(names, table.TallyRow(p))
 		}
 	}
 	groups, err := shards.Named(ctx, store.Rollbacks, names)
 	if err != nil {
 		return err
 	}
-	var edits repair.Edits
 	for _, rec := range recs {
 		if err := repairRecord(ctx, shards, *rec, groups); err != nil {
 			return err
 		}
-		// A group that has gone back would take the driver's word that it has saved all its spans.
-		for _, p := range passesOf(rec.ID) {
-			if driver, row := shards.Layout.GroupOf(rec.Key()), table.TraceRows(p)+unsettled.Key; groups[driver][row] != nil {
-				edits.Add(driver, store.Rollbacks, row, unsettled.Value)
-			}
-		}
 	}
-	return shards.Set(ctx, edits)
+	return nil
 }
 
 func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record, groups map[cluster.GroupID]repair.Rows) error {
@@ -179,8 +199,6 @@ func replaceLost(ctx context.Context, shards *repair.Shards, id string) error {
 	recovery := shards.Layout.LastRecovery()
 	rec := record.Record{Cut: recovery.At, Document: record.Document{ID: id, Select: []byte("{}"), Abandoned: true,
 		Reason: fmt.Sprintf("recovery %d lost the record of this rollback, with its selector and its conflicts; start it again to finish it", recovery.Epoch)}}
-	if _, err := shards.Put(ctx, rec.Key(), 0, rec.In(record.Cancelled).Document, rec.Reason); !errors.Is(err, system.ErrRaced) {
-		return err
-	}
-	return nil // it has one, which cannot be read
+	_, err := shards.Put(ctx, rec.Key(), 0, rec.In(record.Cancelled).Document, rec.Reason)
+	return err
 }

@@ -54,6 +54,9 @@ func (s *Splitter) Split(row store.Row) error {
 	switch {
 	case under(term.RosterRows), under(system.DatedRows): // each heir makes its own
 		return nil
+	case under(term.DeferredRows):
+		s.give(s.heirOf(row.Key[len(term.DeferredRows):]), row)
+		return nil
 	case under(table.LinkRows(id)) && strings.HasPrefix(id, idPrefix) && table.IsTieRow(row.Key):
 		return s.splitTies(row)
 	case under(table.SuspensionRow("")), under(table.LinkRows(id)), under(table.IndexList), row.Key == table.FenceRow(id), under(table.TargetRows(&pb.Pass{Id: id, Dry: true})):

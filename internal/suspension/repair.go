@@ -53,7 +53,7 @@ func (s *Suspensions) Repair(ctx context.Context, shards *repair.Shards) error {
 	var edits repair.Edits
 	for _, actor := range slices.Sorted(maps.Keys(newest)) {
 		o := newest[actor]
-		if o.on != recorded[actor].on {
+		if o.on != recorded[actor].on && !shards.PassesOver(s.keyOfOrder(actor)) {
 			if o.version, err = s.recordAgain(ctx, shards, actor, recorded[actor].version, o.on); err != nil {
 				return err
 			}
@@ -68,11 +68,19 @@ func (s *Suspensions) Repair(ctx context.Context, shards *repair.Shards) error {
 	return shards.Set(ctx, edits)
 }
 
-func (s *Suspensions) recordAgain(ctx context.Context, shards *repair.Shards, actor string, replaces hlc.Timestamp, on bool) (hlc.Timestamp, error) {
+func (s *Suspensions) keyOfOrder(actor string) string {
 	if actor == everybody {
-		return shards.Put(ctx, s.readOnlyKey(), replaces, readOnly{on}, keptReason)
+		return s.readOnlyKey()
 	}
-	return shards.Put(ctx, suspensionPrefix+actor, replaces, suspension{actor, on, keptReason}, keptReason)
+	return suspensionPrefix + actor
+}
+
+func (s *Suspensions) recordAgain(ctx context.Context, shards *repair.Shards, actor string, replaces hlc.Timestamp, on bool) (hlc.Timestamp, error) {
+	var doc any = suspension{actor, on, keptReason}
+	if actor == everybody {
+		doc = readOnly{on}
+	}
+	return shards.Put(ctx, s.keyOfOrder(actor), replaces, doc, keptReason)
 }
 
 func (s *Suspensions) recordedOrders(ctx context.Context, shards *repair.Shards) (map[string]order, error) {

@@ -164,6 +164,9 @@ func NewestFirst[T dated](ctx context.Context, s *Records, by records.Author, fo
 			return nil, "", err
 		}
 		for some := range slices.Chunk(keys, readAtOnce) {
+			if err := s.checkNotDeferred(ctx, some...); err != nil {
+				return nil, "", err
+			}
 			found, err := s.records.Get(admit.WithTicket(ctx, by.Ticket), &recantpb.GetRequest{Keys: some, AsOf: uint64(last.AsOf)})
 			if err != nil {
 				return nil, "", err

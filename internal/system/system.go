@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 
@@ -30,8 +31,11 @@ type Records struct {
 	records *records.Records
 	terms   *term.Runner
 
-	put   *route.Method[*pb.PutRequest, *pb.PutResponse]
-	dated *route.Method[*pb.DatedRequest, *pb.DatedResponse]
+	put      *route.Method[*pb.PutRequest, *pb.PutResponse]
+	dated    *route.Method[*pb.DatedRequest, *pb.DatedResponse]
+	deferred *route.Method[*pb.Refs, *pb.Refs]
+	// noneDeferred has, by group, the stamp of a recovery since which it is known to have no deferred record.
+	noneDeferred sync.Map
 
 	datings []dating // fixed before the host runs
 }
@@ -41,6 +45,7 @@ func New(rt *route.Router, recs *records.Records, terms *term.Runner) *Records {
 	s := &Records{rt: rt, records: recs, terms: terms}
 	s.put = route.Register(rt, "rollback.put", route.Leader|route.Writes, s.handlePut)
 	s.dated = route.Register(rt, "rollback.dated", route.Leader, s.handleDated)
+	s.deferred = route.Register(rt, "rollback.deferred", route.Leader, handleDeferred)
 	return s
 }
 
@@ -62,6 +67,15 @@ func AuthorOf(by records.Author) *pb.Author {
 
 // Read returns a record as of a moment or, given zero, linearizably.
 func (s *Records) Read(ctx context.Context, key string, asOf hlc.Timestamp) (*recantpb.Record, error) {
+	if asOf == 0 {
+		if err := s.checkNotDeferred(ctx, key); err != nil {
+			return nil, err
+		}
+	}
+	return s.readStored(ctx, key, asOf)
+}
+
+func (s *Records) readStored(ctx context.Context, key string, asOf hlc.Timestamp) (*recantpb.Record, error) {
 	resp, err := s.records.Get(ctx, &recantpb.GetRequest{Keys: []string{key}, AsOf: uint64(asOf)})
 	if err != nil {
 		return nil, err

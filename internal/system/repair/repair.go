@@ -8,7 +8,9 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -39,8 +41,9 @@ type Repairs struct {
 	calls *calls
 	view  *cluster.View
 	terms *term.Runner
-	// Steps run while no group serves. Set them before the host runs.
-	Steps []Step
+	// RecordSteps and then Steps run while no group serves. RecordSteps run again to mend deferred records, so they
+	// may act only through their Shards. Set both before the host runs.
+	RecordSteps, Steps []Step
 	// OnGaps is given all the gaps once the groups serve, and again when one is added. Set it before the host runs.
 	OnGaps func(ctx context.Context, gaps []cluster.Gap) error
 }
@@ -49,6 +52,7 @@ type Repairs struct {
 func New(rt *route.Router, host *replica.Host, sys *system.Records, terms *term.Runner) *Repairs {
 	s := &Repairs{calls: newCalls(rt, sys), view: host.View, terms: terms}
 	host.OnLead(s.lead)
+	host.OnLead(s.mendDeferred)
 	return s
 }
 
@@ -57,7 +61,7 @@ func (s *Repairs) lead(ctx context.Context, r *replica.Replica) {
 		layout, newer := s.view.Watch()
 		if due, since := len(layout.Recoveries)+len(layout.Gaps), time.Now(); due != done && layout.GroupOf(Prefix) == r.ID() {
 			s.terms.Persist(ctx, "repairing after a recovery", func() error { return s.repair(ctx, since) })
-			s.terms.Persist(ctx, "recording a recovery", func() error { return s.record(ctx, layout) })
+			s.terms.Persist(ctx, "recording a recovery", func() error { return s.record(ctx, s.view.Layout(), since) })
 			done = due
 		}
 		select {
@@ -70,11 +74,11 @@ func (s *Repairs) lead(ctx context.Context, r *replica.Replica) {
 
 // repair runs the steps, unless some group is open, which shows that they are done. It then opens all the groups.
 func (s *Repairs) repair(ctx context.Context, since time.Time) error {
-	shards := &Shards{s.calls, s.view.Layout(), since}
+	shards := s.shards(since)
 	at, shut := uint64(shards.Layout.LastRecovery().At), 0
 	states, err := s.calls.open.CallEvery(ctx, &rollbackpb.Stamp{})
 	for _, repaired := range states {
-		if repaired.Stamp < at {
+		if shards.trueAfter = max(shards.trueAfter, hlc.Timestamp(repaired.Stamp)); repaired.Stamp < at {
 			shut++
 		}
 	}
@@ -82,14 +86,19 @@ func (s *Repairs) repair(ctx context.Context, since time.Time) error {
 		return err
 	}
 	if shut == len(states) {
-		for _, step := range s.Steps {
-			if err := step(ctx, shards); err != nil {
-				return err
-			}
+		if err := shards.run(ctx, slices.Concat(s.RecordSteps, s.Steps)); err != nil {
+			return err
+		}
+		if err := shards.deferUnreadable(ctx); err != nil {
+			return err
 		}
 	}
 	_, err = s.calls.open.CallEvery(ctx, &rollbackpb.Stamp{Stamp: at})
 	return err
+}
+
+func (s *Repairs) shards(since time.Time) *Shards {
+	return &Shards{calls: s.calls, Layout: s.view.Layout(), since: since, unreadable: map[string]bool{}}
 }
 
 // document is a recovery as it is stored and audited.
@@ -104,30 +113,33 @@ type document struct {
 func keyOf(r cluster.Recovery) string { return fmt.Sprint(Prefix, r.Epoch) }
 
 // record needs no note of what is owed: the layout has every recovery for good, and each new leader looks.
-func (s *Repairs) record(ctx context.Context, layout *cluster.Layout) error {
-	if err := s.OnGaps(ctx, layout.Gaps); err != nil {
+// An earlier recovery's records may be unreadable for good, and must not keep this one from ending.
+func (s *Repairs) record(ctx context.Context, layout *cluster.Layout, since time.Time) error {
+	err := s.OnGaps(ctx, layout.Gaps)
+	if err != nil && time.Since(since) < unreadablePatience {
 		return err
 	}
 	for _, r := range layout.Recoveries {
-		version, whole, err := s.recorded(ctx, layout, r)
+		err = errors.Join(err, s.recordOne(ctx, layout, r))
+	}
+	return err
+}
+
+func (s *Repairs) recordOne(ctx context.Context, layout *cluster.Layout, r cluster.Recovery) error {
+	version, whole, err := s.recorded(ctx, layout, r)
+	if err != nil || whole {
+		return err
+	}
+	doc := document{Epoch: r.Epoch, At: r.At.String(), Operator: r.Actor, Reason: r.Reason}
+	for _, gap := range layout.GapsOf(r) {
+		text, err := apijson.Marshal(gap.Proto())
 		if err != nil {
 			return err
-		} else if whole {
-			continue
 		}
-		doc := document{Epoch: r.Epoch, At: r.At.String(), Operator: r.Actor, Reason: r.Reason}
-		for _, gap := range layout.GapsOf(r) {
-			text, err := apijson.Marshal(gap.Proto())
-			if err != nil {
-				return err
-			}
-			doc.Gaps = append(doc.Gaps, text)
-		}
-		if _, err := s.calls.system.Write(ctx, keyOf(r), version, doc, &rollbackpb.Author{Actor: r.Actor, Via: r.Via}, r.Reason); err != nil {
-			return err
-		}
+		doc.Gaps = append(doc.Gaps, text)
 	}
-	return nil
+	_, err = s.calls.system.Write(ctx, keyOf(r), version, doc, &rollbackpb.Author{Actor: r.Actor, Via: r.Via}, r.Reason)
+	return err
 }
 
 // recorded returns the version of a recovery's record, and whether that has all that a layout knows. A restored cluster may

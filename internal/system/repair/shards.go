@@ -39,6 +39,8 @@ type calls struct {
 	records       *route.Method[*pb.Query, *recantpb.ScanResponse]
 	put           *route.Method[*rollbackpb.PutRequest, *rollbackpb.PutResponse]
 	set           *route.Method[*pb.Rows, *pb.Rows]
+	// release ends the deferral of the record with a name.
+	release *route.Method[*pb.Row, *pb.Row]
 	// open ends the repair after the recovery with a stamp, unless that is zero. It replies with the last that has been repaired.
 	open *route.Method[*rollbackpb.Stamp, *rollbackpb.Stamp]
 }
@@ -50,6 +52,7 @@ func newCalls(rt *route.Router, sys *system.Records) *calls {
 	c.records = route.Register(rt, "repair.records", route.Leader, reading(readRecords))
 	c.put = route.Register(rt, "repair.put", route.Writes, c.handlePut)
 	c.set = route.Register(rt, "repair.set", route.Writes, c.handleSet)
+	c.release = route.Register(rt, "repair.release", route.Leader|route.Writes, handleRelease)
 	c.open = route.Register(rt, "repair.open", route.Writes, handleOpen)
 	return c
 }
@@ -60,6 +63,27 @@ type Shards struct {
 	Layout *cluster.Layout
 	// since is when this node began to try.
 	since time.Time
+	// trueAfter is the stamp of the last recovery that has been repaired.
+	trueAfter hlc.Timestamp
+	// unreadable has the keys of the records that were passed over.
+	unreadable map[string]bool
+	// mending is set if the groups serve after all. It has the deferred records, in order, which alone are shown and written then.
+	mending []string
+}
+
+func (s *Shards) run(ctx context.Context, steps []Step) error {
+	for _, step := range steps {
+		if err := step(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PassesOver reports whether Records, once it has been called, leaves out a record even if it exists. Put then leaves it as it is.
+func (s *Shards) PassesOver(key string) bool {
+	_, mended := slices.BinarySearch(s.mending, key)
+	return s.unreadable[key] || len(s.mending) > 0 && !mended
 }
 
 // Rows are one group's, by name.
@@ -123,11 +147,15 @@ func (s *Shards) Records(ctx context.Context, prefix string, visit func(page []*
 }
 
 func (s *Shards) visitReadable(page []*recantpb.Record, visit func(page []*recantpb.Record) error) error {
-	unreadable := func(r *recantpb.Record) bool { return r.Error != nil }
-	if i := slices.IndexFunc(page, unreadable); i >= 0 && time.Since(s.since) < unreadablePatience {
-		return page[i].Error
+	for _, r := range page {
+		if r.Error == nil {
+			continue
+		}
+		if s.unreadable[r.Key] = true; time.Since(s.since) < unreadablePatience {
+			return r.Error
+		}
 	}
-	if page = slices.DeleteFunc(page, unreadable); len(page) == 0 {
+	if page = slices.DeleteFunc(page, func(r *recantpb.Record) bool { return s.PassesOver(r.Key) }); len(page) == 0 {
 		return nil
 	}
 	return visit(page)
@@ -135,6 +163,12 @@ func (s *Shards) visitReadable(page []*recantpb.Record, visit func(page []*recan
 
 // Put is system.Records.Write in the cluster's own name.
 func (s *Shards) Put(ctx context.Context, key string, replaces hlc.Timestamp, doc any, reason string) (hlc.Timestamp, error) {
+	if s.PassesOver(key) {
+		return 0, nil
+	}
+	if len(s.mending) > 0 {
+		return s.system.Write(ctx, key, replaces, doc, Author(), reason)
+	}
 	value, err := json.Marshal(doc)
 	if err != nil {
 		return 0, err
@@ -160,16 +194,21 @@ func (e *Edits) Add(g cluster.GroupID, t store.Table, name string, value []byte)
 	e.byGroup[g] = &pb.Rows{Rows: append(e.byGroup[g].GetRows(), &pb.Row{Table: uint32(t), Name: name, Value: value})}
 }
 
-// Set sets rows, in one transaction for each group.
+// Set sets rows, in one transaction for each group. It does nothing once they serve, so rows must not wait for a deferred record.
 func (s *Shards) Set(ctx context.Context, e Edits) error {
+	if len(s.mending) > 0 {
+		return nil
+	}
 	_, err := s.set.CallAll(ctx, e.byGroup)
 	return err
 }
 
-// HasGap reports whether the last recovery may have lost some of a group's changes.
+// HasGap reports whether a recovery that has yet to be repaired may have lost some of a group's changes.
 func (s *Shards) HasGap(g cluster.GroupID) bool {
 	first, last := s.Layout.ShardRange(g)
-	return slices.ContainsFunc(s.Layout.GapsOf(s.Layout.LastRecovery()), func(gap cluster.Gap) bool { return gap.Meets(first, last) })
+	return slices.ContainsFunc(s.Layout.Recoveries, func(r cluster.Recovery) bool {
+		return r.At > s.trueAfter && slices.ContainsFunc(s.Layout.GapsOf(r), func(gap cluster.Gap) bool { return gap.Meets(first, last) })
+	})
 }
 
 // reading commits an empty transaction first, which does what a Confirm would.

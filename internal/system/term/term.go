@@ -173,6 +173,9 @@ func (t *Term) replaceTask(key string, version hlc.Timestamp, now shape, task Ta
 		defer stop()
 		done := t.runner.Persist(ctx, key, func() (err error) {
 			defer contain.Panic(&err)
+			if err := t.checkNotDeferred(key); err != nil {
+				return err
+			}
 			value, err := t.Replica.Store().Value(version)
 			if err != nil {
 				return err

@@ -67,6 +67,8 @@ type Replica struct {
 	Logged []Members `json:"logged,omitempty"`
 	// Stamp is the last that it has applied.
 	Stamp hlc.Timestamp `json:"stamp,omitempty"`
+	// Locked, since format 4, is the stamp of its oldest lock, if that is earlier. That transaction may have committed at any time since.
+	Locked hlc.Timestamp `json:"locked,omitempty"`
 	// Lacks is zero for a whole replica. One that is healing or damaged lacks some history, but none after this stamp.
 	Lacks hlc.Timestamp `json:"lacks,omitempty"`
 }

@@ -76,7 +76,7 @@ func (l *line) best(logs []trace) trace {
 func (l *line) judge() Group {
 	g := Group{Range: l.shards, Source: l.source.node, From: l.source.Group, Log: l.source.Log}
 	for _, t := range l.logs {
-		g.Since = max(g.Since, t.Stamp)
+		g.Since = max(g.Since, cmp.Or(t.Locked, t.Stamp))
 	}
 	if _, found := l.supplier(); !found {
 		g.Lacks = l.source.Lacks

@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -83,6 +84,8 @@ type surplus struct {
 	group    *store.Group
 	shards   cluster.Span
 	versions []hlc.Timestamp
+	// altered has every moment at which a read may have shown some of them.
+	altered store.Range
 	// committed says that the replica knows some of them to be. It cannot know that of the last before a crash.
 	committed         bool
 	mayBeAcknowledged bool
@@ -98,9 +101,8 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	var newest hlc.Timestamp
 	number := epochOf(d.into.Layout).Number()
 	for _, s := range found {
-		first, last := s.versions[0], s.versions[len(s.versions)-1]
-		if newest = max(newest, last); s.mayBeAcknowledged {
-			gaps = append(gaps, cluster.Gap{Epoch: number, FirstShard: s.shards.First, LastShard: s.shards.Last, After: first - 1, UpTo: last})
+		if newest = max(newest, s.versions[len(s.versions)-1]); s.mayBeAcknowledged {
+			gaps = append(gaps, cluster.Gap{Epoch: number, FirstShard: s.shards.First, LastShard: s.shards.Last, After: s.altered.After, UpTo: s.altered.UpTo})
 		}
 	}
 	path, err := data.Salvage(fmt.Sprintf("epoch-%d-%d", number, uint64(newest)), changesIn(found))
@@ -151,13 +153,36 @@ func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ er
 			versions, err := d.lacking(ctx, g, span, data.Layout.Shards)
 			if err != nil {
 				return nil, err
-			} else if len(versions) > 0 {
-				known := versions[0] <= committed
-				found = append(found, surplus{g, span, versions, known, known || !d.proved(span)})
+			} else if len(versions) == 0 {
+				continue
 			}
+			altered, err := d.alteredBy(g, versions, committed)
+			if err != nil {
+				return nil, err
+			}
+			known := versions[0] <= committed
+			found = append(found, surplus{g, span, versions, altered, known, known || !d.proved(span)})
 		}
 	}
 	return found, nil
+}
+
+// alteredBy returns the span of the gap for some lost versions. Readers go by commit times, which for a transaction are below
+// its versions, and above its locks. They were shown those changes for as long as the history that has them went on.
+func (d *Due) alteredBy(g *store.Group, versions []hlc.Timestamp, committed hlc.Timestamp) (store.Range, error) {
+	lost := store.Range{After: versions[0] - 1, UpTo: versions[len(versions)-1]}
+	altered := store.Range{After: min(lost.After, g.OldestLock(locks.Scope{})), UpTo: max(lost.UpTo, committed)}
+	for c, err := range g.Skim(lost) {
+		if err != nil {
+			return store.Range{}, err
+		}
+		altered.After = min(altered.After, c.Commit()-1)
+	}
+	recoveries := d.into.Layout.Recoveries
+	if i := slices.IndexFunc(recoveries, func(r cluster.Recovery) bool { return r.Epoch > d.dataEpoch.Number() }); i >= 0 {
+		altered.UpTo = max(altered.UpTo, recoveries[i].At)
+	}
+	return altered, nil
 }
 
 // lacking returns the versions of a group's changes to some shards, from where its chain and the cluster's part.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 // No running replica ever overrides Raft. A recovery first freezes the host, which to its groups is the same as a crash:
@@ -145,8 +147,14 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 		Group: r.id, Term: r.voter.Term, Known: outlineOf(r.voter.Known), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
 		Log: recovery.Log{Committed: recovery.Entry(committed)}, Floor: recovery.Entry(floor),
 	}
-	if firm := r.voter.FirmFloor(); r.host.Layout().ActiveFormat() >= cluster.Format4 && r.log.end().Before(firm) {
+	if firm := r.voter.FirmFloor(); r.log.end().Before(firm) {
 		o.Firm = recovery.Entry(firm)
+	}
+	if settled := r.store.Settled(locks.Scope{}); settled < o.Stamp {
+		o.Locked = settled
+	}
+	if r.host.Layout().ActiveFormat() < cluster.Format4 {
+		o.Firm, o.Stamp, o.Locked = recovery.Entry{}, cmp.Or(o.Locked, o.Stamp), 0
 	}
 	if m := r.members(); m.GetVersion() > 0 {
 		o.Logged = append(o.Logged, outlineOf(m.Membership))

@@ -146,7 +146,10 @@ func (s *Set) listedChanges(g *store.Group, holds func(key string) bool, after h
 	slices.Sort(own)
 	return func(yield func(*change.Change, error) bool) {
 		for _, version := range own {
-			if version > after && !yield(g.Change(version)) {
+			if version <= after {
+				continue
+			}
+			if c, err := Own(g, holds, version); (c != nil || err != nil) && !yield(c, err) { // a recovery may have lost it
 				return
 			}
 		}

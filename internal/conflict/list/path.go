@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -51,8 +53,20 @@ func (s *Lists) pathOf(ctx context.Context, by records.Author, req *recantpb.Get
 			break
 		}
 		path.Steps, bytes = append(path.Steps, step), bytes+step.SizeVT()
+		if s.isUnconfirmed(l, step) {
+			break
+		}
 	}
 	return path, nil
+}
+
+// isUnconfirmed reports whether a recovery's rollback lists a step for its own sake.
+func (s *Lists) isUnconfirmed(l *Position, step *recantpb.PathStep) bool {
+	var gaps []cluster.Gap
+	for _, gap := range l.Record.Selector.GetGaps() {
+		gaps = append(gaps, cluster.GapOf(gap))
+	}
+	return lookup.Unconfirmed(s.rt.Layout(), gaps, change.Ref{Key: step.GetKey(), Version: hlc.Timestamp(step.GetVersion())})
 }
 
 // stepBack goes to the first of some versions that is tainted, or else to the first that some scans

@@ -135,8 +135,8 @@ func (l *Losses) Probe(c *change.Change, partitions recantpb.Partitions) error {
 	return nil
 }
 
-// ReadBy returns the first lost version that c declared, or else the prefix and the moment of its first scan in a gap, or else nothing.
-// The partitions are those of c's group.
+// ReadBy returns the first lost version that c declared, or else the prefix and the moment of its first scan in a gap, or else
+// c itself if that is Unconfirmed, or else nothing. The partitions are those of c's group.
 func (l *Losses) ReadBy(c *change.Change, partitions recantpb.Partitions) change.Ref {
 	for _, read := range c.Reads {
 		for _, gap := range l.gaps {
@@ -151,6 +151,9 @@ func (l *Losses) ReadBy(c *change.Change, partitions recantpb.Partitions) change
 				return change.Ref{Key: scan.Prefix, Version: scan.AsOf}
 			}
 		}
+	}
+	if own := (change.Ref{Key: c.Key, Version: c.Version}); Unconfirmed(l.layout, l.gaps, own) {
+		return own
 	}
 	return change.Ref{}
 }

@@ -169,12 +169,17 @@ func TestACursorFromBeforeARecoveryLearnsOfTheGapAndSkipsNothing(t *testing.T) {
 			t.Errorf("an audit that had passed those writes goes on with %v, %v", page, err)
 		}
 
-		// They are in the gap, and yet not lost.
+		// They are in the gap, and yet not lost. They are listed because they may have been refused.
 		kept, err := get(left, want[0])
 		s.must(err)
 		left.overwrite("bob", "invoice/1", &recantpb.Ref{Key: kept.Key, Version: kept.Version})
 		left.overwrite("bob", "invoice/2", s.acked[3])
-		s.requireConflicts("rb-recovery-1", "invoice/2")
+		s.requireConflicts("rb-recovery-1", "invoice/1", "invoice/2", want[0], want[1])
+		for key, lost := range map[string]bool{"invoice/1": false, "invoice/2": true} {
+			if steps := answer(s, api.GetConflictPath, &recantpb.GetConflictPathRequest{Id: "rb-recovery-1", Key: key}).Steps; len(steps) != 2 || steps[1].Lost != lost {
+				t.Errorf("the path of %s is %v", key, steps)
+			}
+		}
 	})
 }
 

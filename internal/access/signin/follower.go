@@ -30,6 +30,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -59,6 +60,9 @@ type Follower struct {
 	records Recorder
 	// confirmed takes the version that the asker has, and replies with the record, key included, only if that is at another.
 	confirmed *route.Method[*wire.Stamp, *recantpb.Record]
+	// amend is for amendDeferred, whose leader takes one call at a time.
+	amend    *route.Method[*recantpb.Record, *recantpb.Record]
+	amending sync.Mutex
 	// seats asks a group which incarnations it knows.
 	seats   *route.Method[*wire.Standing, *wire.Standing]
 	hurry   chan struct{}
@@ -104,7 +108,8 @@ func New(signer *auth.Signer, rt *route.Router, host *replica.Host, recs Recorde
 		asking: map[cluster.NodeID]time.Time{}, heard: map[cluster.NodeID]time.Time{},
 	}
 	f.state.Store(&state{replaced: make(chan struct{})})
-	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, readPolicy)
+	f.confirmed = route.Register(rt, "signin.Confirmed", route.Leader, f.readPolicy)
+	f.amend = route.Register(rt, "signin.Amend", route.Leader, f.handleAmend)
 	f.seats = route.Register(rt, "signin.Seats", route.Leader, readSeats)
 	wire.RegisterSignInServer(host.Peers.Services(), keeper{follower: f})
 	signer.Refresh = func() error { return f.await(context.Background(), time.Now(), 0, f.patient) }
@@ -263,7 +268,7 @@ func (f *Follower) askLeader(ctx context.Context) error {
 	return nil
 }
 
-func readPolicy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
+func (f *Follower) readPolicy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*recantpb.Record, error) {
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
@@ -274,6 +279,9 @@ func readPolicy(ctx context.Context, r *replica.Replica, known *wire.Stamp) (*re
 	stored := &recantpb.Record{Key: auth.PolicyKey, Version: uint64(version)}
 	if version != 0 {
 		stored.Value, err = r.Store().Value(version)
+	}
+	if own, value := f.signer.Adopted(); errors.Is(err, store.ErrMissing) && own >= version {
+		return &recantpb.Record{Key: auth.PolicyKey, Version: uint64(own), Value: value}, nil
 	}
 	return stored, err
 }

@@ -168,7 +168,11 @@ func (f *Follower) Replace(ctx context.Context, token string) (string, error) {
 		}
 		p.Signing.Recoverer.Replaced = true
 		key, err := p.NewKey()
+		deferred := false
 		if err == nil {
+			deferred, err = f.amendDeferred(ctx, p, version)
+		}
+		if err == nil && !deferred {
 			err = f.rewrite(ctx, p, uint64(version), "a recovery has voided every token, and its operator gets a new one")
 		}
 		if recantpb.CodeOf(err) == recantpb.Code_CODE_VERSION_MISMATCH {

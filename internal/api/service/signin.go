@@ -119,9 +119,13 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 	}
 	signer := s.deps.Signer
 	for range maxPolicyRaces {
+		adopted, _ := signer.Adopted()
 		old, err := s.systemRead(ctx, auth.PolicyKey, 0)
 		if err != nil {
 			return nil, err
+		}
+		if old.Version != 0 && old.Version < uint64(min(adopted, s.deps.Router.Layout().LastRecovery().At)) {
+			return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the record %s has yet to be repaired after a recovery; ask again", auth.PolicyKey)
 		}
 		p, err := signer.ParsePolicy(old.Value)
 		if err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// DeferredRows, since format 4, has a row in store.Rollbacks for each record that a recovery could not read, by key and
+// DeferredRows has, since format 4, a row in store.Rollbacks for each record that a recovery could not read, by key and
 // in its group. Until package repair has mended such a record it may be untrue, so it gets no task and is not shown.
 const DeferredRows = "deferred/"
 
@@ -33,9 +33,16 @@ func ErrDeferred(key string) error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a recovery could not read %s, which is withheld until a replica has healed it and it has been checked", key)
 }
 
+// IsDeferred is for the record's own group.
+func IsDeferred(g *store.Group, key string) (bool, error) {
+	row, err := g.Row(store.Rollbacks, DeferredRows+key)
+	_, deferred := ParseDeferral(row)
+	return deferred, err
+}
+
 func (t *Term) checkNotDeferred(key string) error {
-	row, err := t.Replica.Store().Row(store.Rollbacks, DeferredRows+key)
-	if _, deferred := ParseDeferral(row); deferred {
+	deferred, err := IsDeferred(t.Replica.Store(), key)
+	if deferred {
 		return ErrDeferred(key)
 	}
 	return err

@@ -44,9 +44,9 @@ func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 		}
 		_, others := s.roles()
 		left, lost := others[0], s.except(others[0])
-		release := left.replaceDisk()
+		left.replaceDiskAndStall()
 		s.destroy(lost...)
-		release()
+		left.disk.Trap(nil)
 		s.standIn(left, lost...)
 		time.Sleep(10 * time.Second)
 		plan := mustCall(left, api.PlanRecovery, &recantpb.PlanRecoveryRequest{})
@@ -54,7 +54,12 @@ func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 			t.Fatalf("the survivor should lack history: %v", plan)
 		}
 		s.applyUntilDone(left, plan)
-		left.overwrite("ann", "new/1")
+		if list, err := call(left, api.ListSuspensions, &recantpb.ListSuspensionsRequest{}); err == nil {
+			t.Fatalf("no replica should have the records of %v", list)
+		}
+		for _, m := range s.machines {
+			m.overwrite("ann", "new/1")
+		}
 		if code := put(left, &recantpb.Write{Key: "new/2", Value: []byte("1"), Actor: "job"}); code != recantpb.Code_CODE_ACTOR_SUSPENDED {
 			t.Errorf("the suspended actor gets %v", code)
 		}
@@ -62,15 +67,18 @@ func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 	})
 }
 
-// stallHealingOfValues is stallHealing for the current values too.
-func (m *machine) stallHealingOfValues() {
+// replaceDiskAndStall leaves the node voting, without its oldest history or the current values that lie there.
+func (m *machine) replaceDiskAndStall() {
+	m.lose(dataDir)
+	m.start()
 	m.disk.Trap(func(op simdisk.Op) error {
-		heals := strings.Contains(op.Path, "/data-000000-") || strings.Contains(op.Path, "live")
+		heals := strings.Contains(op.Path, "/data-00000") || strings.Contains(op.Path, "live")
 		if op.Kind == simdisk.Write && heals && !strings.Contains(op.Path, fmt.Sprint("/", cluster.ControlGroup, "/")) {
 			return syscall.EIO
 		}
 		return nil
 	})
+	time.Sleep(10 * time.Second)
 }
 
 func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T) {
@@ -91,12 +99,8 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 			for premium := range 100 {
 				s.edit("clerk", premium)
 			}
-			for _, m := range home[:2] {
-				m.lose(dataDir)
-				m.start()
-				m.stallHealingOfValues()
-				time.Sleep(10 * time.Second)
-			}
+			home[0].replaceDiskAndStall()
+			home[1].replaceDiskAndStall()
 		})
 		time.Sleep(10 * time.Second)
 		plan := answer(s, api.PlanRecovery, &recantpb.PlanRecoveryRequest{})
@@ -120,5 +124,6 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 		if done := r.finishRollback(id, recantpb.RollbackAction_ROLLBACK_ACTION_RESUME); done.Counts.Reverted != 1 {
 			t.Errorf("the rollback ends as %v", done)
 		}
+		s.mustRevoke(home[2], "leaked") // the policy is mended too
 	})
 }

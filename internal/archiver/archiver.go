@@ -35,6 +35,8 @@ type Archiver struct {
 	host     *replica.Host
 	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
 	listed   *route.Method[*archiverpb.BundleKeys, *archiverpb.BundleNames]
+	// Only the goroutine that moves history uses this.
+	decisions *decisions
 
 	// Only the scrub uses these.
 	markerChecked time.Time
@@ -49,6 +51,8 @@ type progress struct {
 	// Only the goroutine that moves history uses these.
 	work    *store.Archiving
 	raising raising
+	// mended is how far the reverts are known to need nothing from below the floor.
+	mended hlc.Timestamp
 	// Only the scrub uses this.
 	rechecked time.Time
 
@@ -60,7 +64,7 @@ type progress struct {
 
 // New registers its methods with the router.
 func New(rt *route.Router, host *replica.Host) *Archiver {
-	a := &Archiver{host: host, progress: map[*replica.Replica]*progress{}}
+	a := &Archiver{host: host, decisions: newDecisions(rt), progress: map[*replica.Replica]*progress{}}
 	a.readBack = route.Register(rt, "archiver.ReadBack", route.AnyReplica, a.serveReadBack)
 	a.listed = route.Register(rt, "archiver.Listed", route.Leader, serveListed)
 	return a
@@ -157,7 +161,9 @@ func (a *Archiver) move(ctx context.Context, job archive.Job, r *replica.Replica
 	if leads {
 		more, uploadErr = a.upload(ctx, job, r, p, before)
 	}
-	before = min(before, g.Applied().Stamp)
+	if before = min(before, g.Applied().Stamp); g.HasTransactions() {
+		before = a.decisions.unwantedUpTo(ctx, job, before, settings.KeepLocal)
+	}
 	readUpTo := before
 	if !p.raising.due() { // a reading would be too old by then
 		readUpTo = min(g.Floor(), before)
@@ -171,6 +177,9 @@ func (a *Archiver) move(ctx context.Context, job archive.Job, r *replica.Replica
 		releaseErr = a.release(ctx, r, p, readBack)
 	}
 	raised, floorErr := a.raiseFloor(job, g, p, before)
+	if floorErr == nil {
+		p.mended, floorErr = g.MendFloor(p.mended, job.Step)
+	}
 	evictErr := p.work.Evict(min(g.Floor(), before))
 	err := cmp.Or(uploadErr, readErr, releaseErr, floorErr, evictErr)
 	if err == nil && !settings.Off {

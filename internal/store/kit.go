@@ -163,9 +163,10 @@ func (r *reader) findKit(version, later hlc.Timestamp, suits func() bool) bool {
 }
 
 // restoresFromBelowFloor reports whether a revert would rest on a version that only history from below
-// the floor has. head is its key's newest version.
-func (r *reader) restoresFromBelowFloor(version, head hlc.Timestamp) (bool, error) {
-	floor := r.source.owner().Floor()
+// some replica's floor may have by now. head is its key's newest version.
+func (r *reader) restoresFromBelowFloor(version, head, now hlc.Timestamp) (bool, error) {
+	g := r.source.owner()
+	floor := max(g.Floor(), g.store.opts.Archive.Horizon(now))
 	if version > floor {
 		return false, nil
 	}

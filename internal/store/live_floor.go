@@ -50,6 +50,45 @@ func (g *Group) RaiseFloor(to hlc.Timestamp, step func() error) error {
 	return g.notice(err)
 }
 
+// MendFloor copies into the live state whatever the reverts above a stamp rest on below the floor, and returns how far it has looked.
+// There is something only if their leader took this floor to be lower. It may need the archive.
+func (g *Group) MendFloor(after hlc.Timestamp, step func() error) (hlc.Timestamp, error) {
+	g.live.sweeping.take()
+	defer g.live.sweeping.give()
+	floor, upTo := g.Floor(), g.Applied().Stamp
+	if floor == 0 || upTo <= max(after, floor) || !g.canTend() || !g.store.hasRoom() {
+		return after, nil
+	}
+	lacking, err := g.revertsLackKits(Range{max(after, floor), upTo}, floor, g.interruptible(step))
+	if lacking {
+		err = g.raiseFloor(floor, step)
+	}
+	if err != nil {
+		return after, g.notice(err)
+	}
+	return upTo, nil
+}
+
+func (g *Group) revertsLackKits(span Range, floor hlc.Timestamp, step func() error) (bool, error) {
+	r := g.borrowReader()
+	defer r.giveBack()
+	var restored []hlc.Timestamp
+	seen := 0
+	for c, err := range g.Skim(span) {
+		old := err == nil && c.Op == change.Revert && c.Restores != 0 && c.Restores <= floor
+		if old {
+			restored, err = r.appendRestored(restored, c.Version, floor)
+		}
+		if seen++; err == nil && (old || seen%warmRows == 0) {
+			err = step()
+		}
+		if err != nil {
+			return false, dangling(err)
+		}
+	}
+	return len(restored) > 0 && len(g.withoutKits(union(restored, nil))) > 0, nil
+}
+
 // raiseFloor also replaces the bad parts below the floor.
 func (g *Group) raiseFloor(to hlc.Timestamp, step func() error) error {
 	step = g.interruptible(step)

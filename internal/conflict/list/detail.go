@@ -46,16 +46,24 @@ func (s *Lists) Detail(ctx context.Context, by records.Author, req *recantpb.Get
 		return nil, err
 	}
 	if req.GetCursor() == "" {
-		if err := s.addLinked(ctx, l.Scope(nil, by), detail); err != nil {
+		if err := s.addLinked(ctx, l.Scope(nil, by), detail); lacksOlder(detail, err) {
+			detail.MoreLinked, detail.NoRestore = true, review.NeedsArchive
+		} else if err != nil {
 			return nil, err
 		}
 		if err := extend(l, detail); err != nil {
 			return nil, err
 		}
 	}
-	page, err := s.expand.CallFor(ctx, key, &pb.ExpandRequest{
-		Targets: l.Record.Targets(), Key: key, AsOf: asOf, Entry: entry, After: uint64(l.At.Version), Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller(),
-	})
+	flagged := func(after hlc.Timestamp) (*pb.ExpandResponse, error) {
+		return s.expand.CallFor(ctx, key, &pb.ExpandRequest{
+			Targets: l.Record.Targets(), Key: key, AsOf: asOf, Entry: entry, After: uint64(after), Limit: fanout.PageRows(req.GetLimit()), Caller: by.Caller(),
+		})
+	}
+	page, err := flagged(l.At.Version)
+	if lacksOlder(detail, err) {
+		page, err = flagged(review.CaseOf(entry, 0).Onset - 1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +81,11 @@ func (s *Lists) Detail(ctx context.Context, by records.Author, req *recantpb.Get
 		detail.Cursor = l.cursor()
 	}
 	return detail, nil
+}
+
+// lacksOlder reports whether a failure is one of which the detail already warns.
+func lacksOlder(d *recantpb.ConflictDetail, err error) bool {
+	return d.GetNoMerge() == review.NeedsArchive && recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE
 }
 
 // linkedBytes leaves room in a detail for its values.
@@ -238,7 +251,7 @@ func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.De
 	if err != nil {
 		return nil, err
 	}
-	found, err := e.Analyze(review.CaseOf(req.GetEntry(), hlc.Timestamp(detail.GetCurrent().GetVersion())))
+	found, err := e.Survey(review.CaseOf(req.GetEntry(), hlc.Timestamp(detail.GetCurrent().GetVersion())))
 	if err != nil {
 		return nil, err
 	}

@@ -93,3 +93,8 @@ func CaseOf(entry *pb.ConflictResponse, head hlc.Timestamp) Case {
 	}
 	return c
 }
+
+// Survey is the function of that name.
+func (e Reader) Survey(c Case) (*Findings, error) {
+	return Survey(e, e.Targets.Contains, c, e.buffers)
+}

@@ -104,13 +104,32 @@ type Buffers struct{ last, spare, base []byte }
 
 // Analyze reads a conflict's history from its onset. The findings' values last until b is used again.
 func Analyze(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) (*Findings, error) {
+	return analyze(h, isTarget, c, b, (*line).stranded)
+}
+
+// NeedsArchive is the NoMerge of findings that lack the changes below the onset.
+const NeedsArchive = "some of the record's older changes cannot be read until the archive is back"
+
+// Survey is Analyze for findings that are only shown. If the archive is away, it does without the changes below the onset, and says so.
+func Survey(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) (*Findings, error) {
+	f, err := Analyze(h, isTarget, c, b)
+	if !isArchiveAway(err) {
+		return f, err
+	}
+	if f, err = analyze(h, isTarget, c, b, func(*line, Case) ([]link, error) { return nil, errTooLong }); err == nil {
+		f.NoMerge = NeedsArchive
+	}
+	return f, err
+}
+
+func analyze(h History, isTarget func(*change.Change) bool, c Case, b *Buffers, stranded func(*line, Case) ([]link, error)) (*Findings, error) {
 	l, err := readLine(h, isTarget, c)
 	if err != nil {
 		return nil, err
 	}
 	f, values := &Findings{line: l}, lastValue{history: h, buffers: b}
 	a := newAnalysis(f, c, b)
-	older, err := l.stranded(c)
+	older, err := stranded(l, c)
 	if errors.Is(err, errTooLong) {
 		a.actors.more, a.fields.more = true, true
 	} else if err != nil {

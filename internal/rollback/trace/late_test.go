@@ -18,6 +18,10 @@ func (g *group) Late(moment hlc.Timestamp) iter.Seq2[*change.Change, error] {
 	return g.changes(store.Range{After: moment, UpTo: moment + longestLag + g.world.lag}, func(e *entry) bool { return e.Commit() <= moment })
 }
 
+func (g *group) Overhang(moment hlc.Timestamp) ([]store.Range, error) {
+	return []store.Range{{After: moment, UpTo: moment + longestLag + g.world.lag}}, nil
+}
+
 // shownAt returns the version that a scan at a moment reads.
 func (w *world) shownAt(key string, moment hlc.Timestamp) hlc.Timestamp {
 	all := w.versions[key]

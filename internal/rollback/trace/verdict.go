@@ -192,12 +192,8 @@ func (s *step) judgeScans(ctx context.Context, share int) (moved []*pb.Verdict, 
 		return nil, ctx.Err()
 	}
 	for _, scan := range j.scans {
-		if _, known := j.shown[scan.AsOf]; !known {
-			m, err := MomentOf(scan.AsOf, p.Source.Late)
-			if err != nil {
-				return nil, err
-			}
-			j.shown[scan.AsOf] = m.Late
+		if err := j.learnShown(p.Source, scan.AsOf, x.root.began); err != nil {
+			return nil, err
 		}
 	}
 	lookups, err := s.judgeLookups(ctx, x.root)
@@ -223,6 +219,23 @@ func (s *step) judgeScans(ctx context.Context, share int) (moved []*pb.Verdict, 
 		}
 	}
 	return moved, cmp.Or(j.failure, ctx.Err())
+}
+
+// learnShown reads a moment's late changes, unless all are from before any taint. Those may be in the archive, however recent the rollback.
+func (j *judged) learnShown(source Source, moment, firstTaint hlc.Timestamp) error {
+	if _, known := j.shown[moment]; known {
+		return nil
+	}
+	if moment < firstTaint {
+		if late, err := source.Overhang(moment); len(late) == 0 || late[len(late)-1].UpTo < firstTaint {
+			return err
+		}
+	}
+	m, err := MomentOf(moment, source.Late)
+	if err == nil {
+		j.shown[moment] = m.Late
+	}
+	return err
 }
 
 func (s *step) versionScanned(q *question, key string) (hlc.Timestamp, error) {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -67,6 +68,18 @@ func New(opts Options) *Archive {
 
 // Close fails the reads that are under way, and all later ones.
 func (a *Archive) Close() { a.cancel() }
+
+// Horizon returns a time above the floor of every replica, with some slack for their clocks, or zero if no history is due to leave.
+func (a *Archive) Horizon(now hlc.Timestamp) hlc.Timestamp {
+	if a == nil {
+		return 0
+	}
+	settings := a.opts.Settings()
+	if len(settings.Locations) == 0 || settings.Off {
+		return 0
+	}
+	return now - min(now, hlc.Timestamp(settings.KeepLocal-min(settings.KeepLocal/8, time.Minute)))
+}
 
 // failure has a code for callers, and keeps its cause for errors.Is.
 func failure(location string, b Bundle, cause error) error {

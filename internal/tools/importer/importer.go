@@ -161,7 +161,7 @@ func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Out
 	seed, lines := maphash.MakeSeed(), map[uint64]int{}
 	batch, size := make([]Outcome, 0, batchRows), 0
 	var sets [][]Outcome
-	placeOfSet := map[string]int{}
+	placeOfSet, unreadLine := map[string]int{}, 0
 	var row intake.Row
 	for row, err = range rows {
 		if err != nil {
@@ -183,6 +183,9 @@ func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Out
 			placeOfSet[row.Together], sets[place] = place, append(sets[place], Outcome{Row: row})
 			continue
 		}
+		if row.Err != nil && row.Item == nil {
+			unreadLine = row.Line
+		}
 		batch, size = append(batch, Outcome{Row: row}), size+len(row.Write.Key)+len(row.Write.Value)
 		if len(batch) == batchRows || size >= batchBytes {
 			if !send(batch) {
@@ -195,6 +198,9 @@ func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Out
 		return err
 	}
 	for _, set := range sets {
+		if unreadLine != 0 && set[0].Err == nil {
+			set[0].Err = recantpb.Invalidf("line %d cannot be read, and may belong together with this row; mend it or remove it", unreadLine)
+		}
 		if !send(set) {
 			break
 		}

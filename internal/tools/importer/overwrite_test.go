@@ -21,7 +21,7 @@ func TestAnOverwriteRevivesARecordOnlyIfAsked(t *testing.T) {
 
 func TestAnOverwriteDropsNoConditionInSilence(t *testing.T) {
 	c := nodetest.Start(t, 1).Dial()
-	for _, file := range []string{`{"key":"a","value":1,"version":null}`, "key,value,if_version\na,1,18f7e495ce5b86c2\n", "key,value,current_version\na,1,18f7e495ce5b86c2\n"} {
+	for _, file := range []string{`{"key":"a","value":1,"version":null}`, "key,value,if_version\na,1,\n", "key,value,if_version\na,1,18f7e495ce5b86c2\n", "key,value,current_version\na,1,18f7e495ce5b86c2\n"} {
 		change(t, c, client.OpPut, "a", `"edited"`)
 		if got, err := load(t, c, file, overwriting, importer.Options{}); err == nil {
 			t.Errorf("%q gave %q", file, got)

@@ -38,3 +38,10 @@ func TestASetThatNoTransactionCanHoldIsWrittenInSeveral(t *testing.T) {
 	}
 	wantLoad(t, nodetest.Start(t, 1).Dial(), file.String(), intake.Options{}, importer.Options{}, strings.Repeat(" written", rows)[1:])
 }
+
+func TestARowThatCannotBeReadMayBelongToAnySet(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	file := rowOfSet("a", "1") + `{"op":"put","key":"b","val` + "\n" + rowOfSet("alone", "")
+	wantLoad(t, c, file, intake.Options{Skipping: true}, importer.Options{}, "invalid written invalid")
+	wantValueOfA(t, c, "")
+}

@@ -103,7 +103,7 @@ func (s *sheet) chooseColumns() error {
 	case s.whole:
 		s.version = s.column("version")
 	case s.options.Key != "" || s.column("value") < 0:
-	case !slices.ContainsFunc(scanColumns, func(name string) bool { return name != "" && s.column(name) < 0 }):
+	case s.column("if_version") >= 0, !slices.ContainsFunc(scanColumns, func(name string) bool { return name != "" && s.column(name) < 0 }):
 		return s.errWidenedExport()
 	default:
 		for _, name := range versionNames {

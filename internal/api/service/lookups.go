@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"math"
 	"regexp"
 
 	"github.com/harbor-mutual/recant/internal/base/fieldrange"
@@ -14,6 +15,9 @@ import (
 func (s *Service) Query(ctx context.Context, c Caller, req *recantpb.QueryRequest) (*recantpb.ScanResponse, error) {
 	return serve(ctx, s, c, readRule("query", req.AsOf), func() (*recantpb.ScanResponse, error) {
 		if err := cmp.Or(checkIndexName(req.Index), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor)); err != nil {
+			return nil, err
+		}
+		if err := s.holdFields(c, req.Fields, math.MaxInt); err != nil {
 			return nil, err
 		}
 		return s.finishPage(s.deps.Indexes.Query(ctx, c.author(), req, c.checkIndexReach))

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -92,6 +93,9 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 			all[i] = &recantpb.Record{Key: key, Error: recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
 		}
 		req.Keys = allowed
+		if err := s.holdFields(c, req.Fields, len(req.Keys)); err != nil {
+			return nil, err
+		}
 		resp, err := s.deps.Records.Get(admit.WithTicket(ctx, c.Ticket), req)
 		if err != nil {
 			return nil, err
@@ -170,6 +174,9 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 		if err := cmp.Or(checkEach("keys", req.Keys, recantpb.MaxBatchItems, c.checkReadKey), checkFields(req.Fields, req.NoValues)); err != nil {
 			return nil, err
 		}
+		if err := s.holdFields(c, req.Fields, len(req.Keys)); err != nil {
+			return nil, err
+		}
 		resp, err := s.deps.Records.Read(admit.WithTicket(ctx, c.Ticket), c.After, req)
 		if err != nil {
 			return nil, err
@@ -186,6 +193,9 @@ func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest)
 	return serve(ctx, s, c, readRule("scan", req.AsOf), func() (*recantpb.ScanResponse, error) {
 		err := cmp.Or(c.checkRange(req.Prefix, req.After, req.Through), c.checkSystemRead(req.Prefix), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor))
 		if err != nil {
+			return nil, err
+		}
+		if err := s.holdFields(c, req.Fields, math.MaxInt); err != nil {
 			return nil, err
 		}
 		return s.finishPage(s.deps.Records.Scan(ctx, c.author(), req))

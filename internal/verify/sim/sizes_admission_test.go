@@ -128,3 +128,23 @@ func TestWaitingTransactionsStayWithinTheirCallersShare(t *testing.T) {
 		})
 	}
 }
+
+func TestEachGroupsCopyOfAReadsFieldsCountsInTheShare(t *testing.T) {
+	const reads = 12
+	simulate(t, forLargeRecords(1, 2, 16), func(w *world) {
+		req := &recantpb.ScanRequest{Prefix: "doc/", Fields: keysUnder(strings.Repeat("f", 1000), recantpb.MaxFields)}
+		w.isolate(w.machines[1])
+		var calls sync.WaitGroup
+		var refused atomic.Int32
+		for range reads {
+			calls.Go(func() {
+				if _, err := call(w.machines[0], api.Scan, req); recantpb.AsError(err, 0).GetCode() == recantpb.Code_CODE_OVERLOADED {
+					refused.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); refused.Load() == 0 || refused.Load() == reads {
+			t.Errorf("%d of %d reads were refused", refused.Load(), reads)
+		}
+	})
+}

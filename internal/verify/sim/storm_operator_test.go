@@ -24,8 +24,8 @@ func (s *storm) putOperatorOnCall() {
 		for waited, end := false, time.Now().Add(healPatience); wait.Sleep(s.t.Context(), operatorsRound) && time.Now().Before(end); {
 			i := slices.IndexFunc(machines, (*machine).suspectsMostDisks)
 			if i >= 0 && waited {
-				if !s.lostDisk.Load() {
-					s.t.Error("no disk was lost, and yet some shards wait for an operator")
+				if g := s.waitsWithoutCause(machines[i]); g != nil {
+					s.t.Errorf("no replica lost its disk while another rebooted, and yet a group waits for an operator: %v", g)
 					return
 				}
 				_, err := call(machines[i], api.Vouch, &recantpb.VouchRequest{All: true, Reason: "the rebooted disks are the same"})
@@ -34,6 +34,26 @@ func (s *storm) putOperatorOnCall() {
 			waited = i >= 0
 		}
 	})
+}
+
+// waitsWithoutCause returns a group that asks for an operator, if any does without this reason: most of its replicas are in doubt
+// on machines that have lost power or a disk, and one of those has lost a disk.
+func (s *storm) waitsWithoutCause(via *machine) *recantpb.GroupStatus {
+	status, _ := via.status() // one that gives none takes no vouch either
+	diary := s.diary.String()
+	for _, g := range append(status.GetGroups(), status.GetControl()) {
+		asks, lost, struck := false, false, 0
+		for _, r := range g.GetReplicas() {
+			_, victim := s.victims.Load(r.Node)
+			if asks = asks || r.NeedsVouch; r.State == "doubtful" && (victim || strings.Contains(diary, " "+r.Node+": power lost")) {
+				lost, struck = lost || victim, struck+1
+			}
+		}
+		if asks && g.Leader == "" && (!lost || struck <= s.replicas/2) {
+			return g
+		}
+	}
+	return nil
 }
 
 func (m *machine) suspectsMostDisks() bool {

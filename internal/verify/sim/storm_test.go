@@ -22,8 +22,8 @@ type storm struct {
 	// frail machines are the only ones whose disks lose synced data. They are a minority of any group,
 	// which is all that the promises cover.
 	frail []*machine
-	// lostDisk says that some fault has been aimed at one of those disks.
-	lostDisk atomic.Bool
+	// victims has the names of those at whose disks some fault has been aimed.
+	victims sync.Map
 	// adrift is the machine whose clock goes wrong.
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
@@ -329,8 +329,9 @@ func (e episode) failedWrite() {
 }
 
 func (e episode) victim() *machine {
-	e.lostDisk.Store(true)
-	return pick(e.Rand, e.frail...)
+	m := pick(e.Rand, e.frail...)
+	e.victims.Store(m.name, true)
+	return m
 }
 
 func (e episode) oldDisk() {

@@ -1,11 +1,13 @@
 package restart
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 // These play the model through set runs in which more disks are old than know it.
@@ -148,4 +150,20 @@ func TestARebootedNodeThatHeardFromADiskBeforeItsLossNeedsNoOperator(t *testing.
 	if m.startInDoubt(all[0], emptyModelDisk()); !m.serves(all...) || m.violation != "" {
 		t.Errorf("the group should go on: %s", m.violation)
 	}
+}
+
+func TestAnOlderCopyThatIsLevelWithARebootedLaggardLosesNothing(t *testing.T) {
+	m, all := steadyModel(3)
+	old := all[1].diskWithCommit()
+	if !m.serves(all[0], all[1]) {
+		t.Fatal("a majority commits nothing")
+	}
+	for i, disk := range []modelDisk{emptyModelDisk(), old, all[2].disk()} {
+		m.startInDoubt(all[i], disk)
+	}
+	var broken error
+	if m.serves(all...); m.violation != "" {
+		broken = errors.New(m.violation)
+	}
+	knownbug.Shows(t, "level-old-copy-passes-for-power-cut", broken)
 }

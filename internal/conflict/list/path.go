@@ -53,20 +53,17 @@ func (s *Lists) pathOf(ctx context.Context, by records.Author, req *recantpb.Get
 			break
 		}
 		path.Steps, bytes = append(path.Steps, step), bytes+step.SizeVT()
-		if s.isUnconfirmed(l, step) {
-			break
-		}
 	}
 	return path, nil
 }
 
-// isUnconfirmed reports whether a recovery's rollback lists a step for its own sake.
-func (s *Lists) isUnconfirmed(l *Position, step *recantpb.PathStep) bool {
+// isUnconfirmed reports whether a recovery's rollback lists a change for its own sake.
+func (s *Lists) isUnconfirmed(sel *recantpb.Selector, c *change.Change) bool {
 	var gaps []cluster.Gap
-	for _, gap := range l.Record.Selector.GetGaps() {
+	for _, gap := range sel.GetGaps() {
 		gaps = append(gaps, cluster.GapOf(gap))
 	}
-	return lookup.Unconfirmed(s.rt.Layout(), gaps, change.Ref{Key: step.GetKey(), Version: hlc.Timestamp(step.GetVersion())})
+	return lookup.Unconfirmed(s.rt.Layout(), gaps, c)
 }
 
 // stepBack goes to the first of some versions that is tainted, or else to the first that some scans
@@ -146,7 +143,7 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 		return !e.Targets.Contains(c) && c.Op != change.Revert && !draws(c) && c.ReadPrev() && c.Prev >= hlc.Timestamp(req.GetTaintedSince())
 	}
 	switch {
-	case resp.GetStep().GetTarget():
+	case resp.GetStep().GetTarget(), s.isUnconfirmed(req.GetTargets().GetSelect(), c):
 	case c.Op == change.Revert:
 		resp.Causes = []*recantpb.Ref{{Key: c.Key, Version: uint64(c.Restores)}}
 	case inherits(c):

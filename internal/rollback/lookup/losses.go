@@ -152,8 +152,8 @@ func (l *Losses) ReadBy(c *change.Change, partitions recantpb.Partitions) change
 			}
 		}
 	}
-	if own := (change.Ref{Key: c.Key, Version: c.Version}); Unconfirmed(l.layout, l.gaps, own) {
-		return own
+	if Unconfirmed(l.layout, l.gaps, c) {
+		return change.Ref{Key: c.Key, Version: c.Version}
 	}
 	return change.Ref{}
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 )
 
 // A script is a function for an edit or a transaction, with the writes that a rival makes during its first run.
@@ -80,8 +81,8 @@ func (s script) expected() (o outcome) {
 
 type modelRun struct {
 	*outcome
-	transact, lost bool
-	lists          map[string]*modelList
+	transact, lost, listed bool
+	lists                  map[string]*modelList
 	// told has each value that it was shown, or a zero where a scan passed over the key. read has the first that came as a record.
 	told, peeked map[int][]int
 	read, own    map[int]int
@@ -155,6 +156,7 @@ func (m *modelRun) advance(kind string) (failure string) {
 			return "invalid"
 		}
 	}
+	m.listed = true
 	for m.lists[kind] = l; l.next < modelKeys; {
 		key, value := l.next, l.snapshot[l.next]
 		own, saved := m.own[key]
@@ -220,6 +222,9 @@ func (m *modelRun) saveLater(s action) (failure string) {
 	if s.Do != "put" && m.get(s.Key) == 0 {
 		return ""
 	}
+	for _, value := range m.peeked[s.Key] {
+		m.learn(s.Key, value)
+	}
 	if m.own[s.Key] = s.leaves(); s.Do == "delete" && m.read[s.Key] == 0 {
 		if delete(m.own, s.Key); m.get(s.Key) != 0 {
 			return "raced"
@@ -237,12 +242,18 @@ func (m *modelRun) finish() (again bool) {
 		}
 		return m.lost && len(m.own) == 0
 	}
+	met := maps.Clone(m.read)
+	if maps.Copy(met, m.own); len(met) == 1 && !m.listed && (m.Error != "" || len(m.own) == 0) { // one state of one record needs no check
+		for key := range met {
+			return len(slices.Compact(m.told[key])) > 1
+		}
+	}
 	taken := false
 	for key := range modelKeys {
 		_, read := m.read[key]
 		_, saves := m.own[key]
 		lands, known := saves && m.Error == "", len(m.told[key]) > 0
-		if (read || saves) && m.outdated(key, m.told[key]) || lands && known && m.outdated(key, m.peeked[key]) {
+		if (read || saves) && m.outdated(key, m.told[key]) {
 			return true
 		}
 		taken = taken || lands && !known && m.Left[key] != 0

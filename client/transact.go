@@ -64,12 +64,12 @@ type Tx struct {
 // finish commits the run or, if it has failed or saved nothing, sees whether what it read still holds.
 func (tx *Tx) finish(failure error) (result Committed, err error) {
 	tx.ended = true
-	if err = tx.checkView(failure == nil); err != nil {
+	if err = tx.checkView(); err != nil {
 		return result, err
 	}
 	if failure == nil && len(tx.writes) > 0 {
 		result, err = tx.commit()
-	} else {
+	} else if err = failure; len(tx.reader.read.keys) > 1 || len(tx.reader.read.moments) > 0 { // one get is of one moment
 		err = tx.confirm(failure)
 	}
 	tx.noteTurns(err)
@@ -77,13 +77,8 @@ func (tx *Tx) finish(failure error) (result Committed, err error) {
 }
 
 // checkView fails if the run has been shown two states of a record.
-func (tx *Tx) checkView(commits bool) error {
+func (tx *Tx) checkView() error {
 	read := &tx.reader.read
-	for _, peek := range tx.peeks {
-		if _, saves := tx.saved[peek.Key]; saves && commits {
-			read.noteState(peek)
-		}
-	}
 	for _, key := range slices.Sorted(maps.Keys(read.keys)) {
 		if err := read.checkOneState(key); err != nil {
 			tx.outrunOn = key
@@ -197,6 +192,7 @@ func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
 	if err == nil || CodeOf(err) == CodeNotFound {
 		if tx.reader.read.addRecords([]Record{record}, false); asOf == 0 {
 			tx.peeks = append(tx.peeks, record)
+			record.Value = bytes.Clone(record.Value)
 		}
 	}
 	return record, err
@@ -269,6 +265,12 @@ func (tx *Tx) save(w Write, value []byte) error {
 			return nil
 		} else if value != nil {
 			w.Op, w.Value = OpPut, value
+		}
+	}
+	for _, peek := range tx.peeks {
+		if peek.Key == w.Key {
+			read.noteState(peek)
+			tx.seen[w.Key] = peek
 		}
 	}
 	if _, noted := read.keys[w.Key]; !noted {

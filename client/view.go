@@ -31,6 +31,8 @@ type keyState struct {
 	exists  bool
 	// saved says that the version is the edit's own.
 	saved bool
+	// former are the states that its saves replaced. An earlier snapshot may show them again.
+	former []keyState
 	// assumed says that a transaction created the key unread, and so only takes it to be absent.
 	assumed bool
 	// contradicted says that another read gave another state.
@@ -86,8 +88,15 @@ func (v *view) noteState(record Record) {
 	if !known {
 		k = keyState{version: record.Version, exists: record.Exists()}
 	}
-	k.contradicted = k.contradicted || !k.assumed && !k.is(record)
+	was := slices.ContainsFunc(k.former, func(former keyState) bool { return former.is(record) })
+	k.contradicted = k.contradicted || !k.assumed && !k.is(record) && !was
 	v.keys[record.Key] = k
+}
+
+// noteSave moves a key to the state that an edit has given it.
+func (v *view) noteSave(key string, version Version, exists bool) {
+	old := v.keys[key]
+	v.keys[key] = keyState{version: version, exists: exists, saved: true, former: append(old.former, keyState{version: old.version, exists: old.exists})}
 }
 
 func (v *view) noteExtent(record Record) {

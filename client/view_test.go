@@ -109,3 +109,20 @@ func TestWhatTheModelLeavesOutOfTransactions(t *testing.T) {
 		wantCode(t, kept.Put("late", []byte("1")), client.CodeInvalid)
 	})
 }
+
+func TestAnEditMayLookBackAtItsOwnSnapshot(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1).Dial()
+	for key, want := range map[string]client.Code{"alone": 0, "changed since": client.CodePartlyApplied} {
+		mustPut(t, c, key, "1")
+		wantCode(t, c.Edit(t.Context(), func(e *client.Editor) error {
+			snapshot, err := e.Read([]string{"other"}, 0)
+			if wantCode(t, err, 0); want != 0 {
+				mustPut(t, c, key, "5")
+			}
+			wantCode(t, increment(e, key), 0)
+			before, err := e.GetAsOf(key, snapshot.AsOf)
+			return cmp.Or(err, saveError(e.Put(key, before.Value)))
+		}), want)
+	}
+}

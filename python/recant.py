@@ -952,6 +952,7 @@ class _KeyState:
     version: str | None = None
     exists: bool = False
     saved: bool = False  # the version is the edit's own
+    former: tuple[_KeyState, ...] = ()  # the states that its saves replaced, which an earlier snapshot may show again
     assumed: bool = False  # a transaction created the key unread, and so only takes it to be absent
     contradicted: bool = False  # another read gave another state
 
@@ -995,7 +996,7 @@ class _View:
 
     def note_state(self, record: Record) -> None:
         state = self.keys.setdefault(record.key, _KeyState(record.version, record.exists))
-        state.contradicted |= not state.assumed and not state.matches(record)
+        state.contradicted |= not state.assumed and not any(held.matches(record) for held in (state, *state.former))
 
     def _note_extent(self, record: Record) -> None:
         if record.exists:
@@ -1188,7 +1189,7 @@ class Editor:
                 if known:
                     self._outrun = key
             raise
-        view.keys[key] = _KeyState(version, op != "delete", saved=True)
+        view.keys[key] = _KeyState(version, op != "delete", saved=True, former=(*state.former, _KeyState(base, state.exists)))
         self._applied.append((key, version))
         if key in self._turns:
             self._client._note_busy(key)
@@ -1248,7 +1249,7 @@ class Transaction:
                 peeks.append(_absent(key))
             raise
         self._view.read_sets.append(record.read_set)
-        peeks.append(record)
+        peeks.append(copy.deepcopy(record))
         return record
 
     def scan(self, prefix: str, *, after: str | None = None, through: str | None = None) -> Iterator[Record]:
@@ -1333,6 +1334,10 @@ class Transaction:
     def _save(self, key: str, value: Any, write: dict) -> None:
         if self._ended:
             raise Error("invalid", f"the transaction's function has returned, so {key!r} would not be saved")
+        for peek in self._peeks:
+            if peek.key == key:
+                self._view.note_state(peek)
+                self._seen[key] = peek
         base = self._view.keys.setdefault(key, self._view.state(key)).version
         self._saved[key] = Record(key, base, None, value, write["op"] != "delete")
         self._writes[key] = {**write, "key": key, "if_version": base}
@@ -1355,14 +1360,11 @@ class Transaction:
 
     def _finish(self, writes: dict[str, dict]) -> None:
         self._ended = True
-        for peek in self._peeks:
-            if peek.key in writes:
-                self._view.note_state(peek)
         for self._outrun in filter(self._view.has_two_states, self._view.keys):
             raise _changed(self._outrun, "between two of the function's reads")
         if writes:
             self._commit(writes)
-        else:
+        elif len(self._view.keys) > 1 or self._view.moments:  # one get is of one moment
             self._confirm()
 
     def _commit(self, writes: dict[str, dict]) -> None:

@@ -54,6 +54,16 @@ class Runs(unittest.TestCase):
                 done.set()
             list(rivals)
 
+    def test_an_edit_may_look_back_at_its_own_snapshot(self) -> None:
+        def look_back(edit: recant.Editor) -> None:
+            moment = edit.read(["back"]).as_of
+            edit.patch("back", {"n": 2})
+            edit.patch("back", {"was": edit.get("back", as_of=moment).value["n"]})
+
+        self.client.put("back", {"n": 1})
+        self.client.edit(look_back)
+        self.assertEqual(self.client.get("back").value, {"n": 2, "was": 1})
+
     def test_a_failure_on_reads_that_cannot_be_checked_is_not_passed_on(self) -> None:
         def fail(tx: recant.Transaction) -> None:
             tx.read(["unchecked/1", "unchecked/2"])

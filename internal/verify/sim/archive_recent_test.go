@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
@@ -53,6 +54,13 @@ func TestARecentConflictThatAnOldUndoOvertookIsShownWithoutTheArchive(t *testing
 		if d := answer(s, api.GetConflict, req); d.NoMerge != review.NeedsArchive || !slices.Contains(d.Actors, review.Unread) {
 			t.Errorf("without the archive, the detail has the actors %q, and says %q", d.Actors, d.NoMerge)
 		}
+		_, err := call(s.machines[0], api.Resolve, &recantpb.ResolveRequest{
+			Id: id, Key: req.Key, Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP, IfVersion: answer(s, api.GetConflict, req).Current.Version,
+		})
+		if recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
+			s.must(err)
+		}
+		knownbug.Shows(t, "recent-overtaken-conflict-needs-archive", err)
 		vault.Set(archivetest.Sound)
 		s.await(func() (err error) {
 			if d := answer(s, api.GetConflict, req); slices.Contains(d.Actors, review.Unread) || d.MoreLinked {

@@ -228,7 +228,14 @@ func TestTheScrubFindsAndAddsAMissingRow(t *testing.T) {
 		s.change(50, 12)
 		s.now = s.now.Add(24 * time.Hour)
 		s.must(s.Work())
-		if s.must(s.Group.Scrub(s.sometimesChange)); s.logged.Len() > 0 {
+		steps := 0 // the scrub takes one for each version that it reads
+		meanwhile := func() error {
+			if steps++; steps%40 == 1 {
+				s.change(20, 12)
+			}
+			return s.sometimesChange()
+		}
+		if s.must(s.Group.Scrub(meanwhile)); s.logged.Len() > 0 {
 			t.Fatalf("a sound index was reported: %s", &s.logged)
 		}
 		s.must(s.apply(func(w *store.Writer) error {

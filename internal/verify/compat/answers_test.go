@@ -96,7 +96,7 @@ func (s *site) interview() (answers []answer) {
 // unstored names the fields that say when a question was answered. One that is newer than an archive belongs here too.
 var unstored = []string{
 	"Rollback.traced_to", "AuditResponse.as_of", "Summary.as_of", "ScanResponse.as_of", "ScanResponse.read_set",
-	"GroupConflictsResponse.as_of", "ListConflictsResponse.as_of", "ConflictDetail.as_of", "ConflictPath.as_of",
+	"GroupConflictsResponse.as_of", "ListConflictsResponse.as_of", "ConflictDetail.as_of", "ConflictPath.as_of", "KeyOutcome.deleted",
 }
 
 func (s *site) clearUnstored(reply protoreflect.Message) {

@@ -59,7 +59,8 @@ func (s *Splitter) Split(row store.Row) error {
 		return nil
 	case under(table.LinkRows(id)) && strings.HasPrefix(id, idPrefix) && table.IsTieRow(row.Key):
 		return s.splitTies(row)
-	case under(table.SuspensionRow("")), under(table.LinkRows(id)), under(table.IndexList), row.Key == table.FenceRow(id), under(table.TargetRows(&pb.Pass{Id: id, Dry: true})):
+	case under(table.SuspensionRow("")), under(table.LinkRows(id)), under(table.IndexList), row.Key == table.FenceRow(id), row.Key == table.CaughtUpRow(id),
+		under(table.TargetRows(&pb.Pass{Id: id, Dry: true})):
 		for heir := range s.heirs {
 			s.give(heir, row)
 		}

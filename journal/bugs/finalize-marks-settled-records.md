@@ -1,7 +1,8 @@
-# finalize-marks-settled-records
+# Reads marked settled records while their rollback was traced again
 
 - **Found by:** A model tester, on the fix of [resolving-write-hides-bad-value](resolving-write-hides-bad-value.md).
-- **Showed as:** Nodes restarted just after the finalize of format 4, and settled records had `open_conflicts` for about 3 seconds.
-- **Cause:** The new trace gives the marks of each past moment that it saves, until it comes to the resolves.
-- **Fix:** None yet, and none has been tried. Keep the old index's marks, and withhold the new trace's until that has passed the old one's watermark.
-- **Test:** `TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain`, which is expected to fail.
+- **How it showed:** Nodes restarted just after the finalize of format 4, and settled records had `open_conflicts` for about 3 seconds.
+- **Cause:** The new trace gave the marks of each past moment that it saved, until it came to the resolves. A new leader took its marks from that unfinished index too, so it could also lack some.
+- **Fix:** A group's marks stay those of its earlier index until the new one has come as far. The group then notes that in a row, and reads the new index's marks.
+- **Cost:** One row, and one more reading of the index, for each old rollback in each group.
+- **Test:** `TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain`, in internal/verify/sim. `TestRepairsThatHidBadValuesComeToLight` shows that the new marks come.

@@ -60,6 +60,8 @@ type state struct {
 	heads    review.Heads
 	// metFormat4 says that some trace's driver knows of that format, which this node may yet have to hear of.
 	metFormat4 atomic.Bool
+	// goals has what marker.goal has found, by rollback.
+	goals sync.Map
 	// overlays has each pass's *trace.Overlay, by its rows' prefix.
 	overlays sync.Map
 }
@@ -89,25 +91,26 @@ func (s *Index) MarksFor(lead *term.Term, p *pb.Pass) trace.Marks {
 	if p.GetRepairs() {
 		st.metFormat4.Store(true)
 	}
-	return marker{st, p.GetId(), func() bool {
+	return marker{st, s.budget, p.GetId(), p.GetRepairs(), func() bool {
 		return !p.GetRepairs() && (st.metFormat4.Load() || s.rt.Layout().ActiveFormat() >= cluster.Format4)
 	}}
 }
 
 type marker struct {
 	*state
-	id string
+	budget  *budget.Budget
+	id      string
+	repairs bool
 	// superseded reports whether the trace goes by rules that no longer hold, as for a job that was reviewed by those.
 	superseded func() bool
 }
 
 // Expect notes how far a new leader must read the index.
 func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {
-	err := m.await(ctx, m.listed)
-	if err == nil && slices.Contains(m.stored, m.id) {
-		err = m.await(ctx, m.marksLoaded)
+	if _, err := m.goal(); err != nil { // Set cannot fail, so it must find that known
+		return err
 	}
-	if err != nil {
+	if err := m.awaitLoaded(ctx); err != nil {
 		return err
 	}
 	return m.lead.Replica.Update(ctx, replica.Derived, func(w *store.Writer) error {
@@ -117,6 +120,25 @@ func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {
 		}
 		return cmp.Or(err, marked.Add(w, m.id))
 	})
+}
+
+// awaitLoaded returns once a new leader has read back the rollback's marks.
+func (m marker) awaitLoaded(ctx context.Context) error {
+	if err := m.await(ctx, m.listed); err != nil || !slices.Contains(m.stored, m.id) {
+		return err
+	}
+	return m.await(ctx, m.marksLoaded)
+}
+
+// Saved implements trace.Marks.
+func (m marker) Saved(ctx context.Context, through hlc.Timestamp) error {
+	if m.superseded() {
+		return nil
+	}
+	if err := m.catchUp(ctx, through); err != nil {
+		return err
+	}
+	return m.notePresent(through)
 }
 
 func (st *state) ended() bool {
@@ -140,7 +162,7 @@ func (st *state) await(ctx context.Context, done <-chan struct{}) error {
 }
 
 func (m marker) Set(through hlc.Timestamp, open, closed []string) {
-	if m.superseded() {
+	if goal, _ := m.goal(); m.superseded() || through < goal {
 		return
 	}
 	m.marks.Set(m.id, through, marks.FiledOpen, open...)
@@ -248,9 +270,11 @@ type saved struct {
 
 // savedIn returns an index with nothing in it if no save has been finished.
 func savedIn(r *replica.Replica, id string) (s saved, err error) {
-	if s.rows, err = table.NewestIndex(r, id); err != nil {
+	goal, err := toCatchUp(r, id)
+	if err != nil {
 		return s, err
 	}
+	s.rows = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: id, Repairs: goal == 0}))
 	if s.whole, err = trace.WholeThrough(s.rows); err == nil && s.whole != 0 {
 		s.through, err = table.ReadVersion(r.Store(), table.IndexList+id)
 	}

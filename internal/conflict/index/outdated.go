@@ -55,9 +55,9 @@ func without(ids []string, id string) []string {
 	return ids
 }
 
-// Saved implements trace.Marks. A trace rests while no record changes, so it need not reach the term's own stamp.
-func (m marker) Saved(through hlc.Timestamp) error {
-	if !slices.Contains(m.outdated.list(), m.id) || m.superseded() {
+// notePresent ends that state. A trace rests while no record changes, so it need not reach the term's own stamp.
+func (m marker) notePresent(through hlc.Timestamp) error {
+	if !slices.Contains(m.outdated.list(), m.id) {
 		return nil
 	}
 	next, err := lookup.NextChangeIn(m.lead.Replica.Store(), through)

@@ -64,6 +64,9 @@ func NewestIndex(r *replica.Replica, id string) (Space, error) {
 	return SpaceOf(r, IndexRows(&pb.Pass{Id: id, Repairs: begun})), err
 }
 
+// CaughtUpRow says that a group's conflict index of format 4 has come as far as the earlier one. A group with no earlier one lacks it.
+func CaughtUpRow(id string) string { return id + "/c" }
+
 // Release 0.1.0 traced by other rules, so its traces are made again from history.
 
 // OldTraceRows begins its trace, in the group of the rollback's record. It matters only whether a pass has one.

@@ -43,7 +43,8 @@ func (p *Part) save(ctx context.Context) error {
 		clear(p.histories)
 	}
 	if p.saved = p.progress.clone(); p.Marks != nil {
-		return p.Marks.Saved(p.saved.Through)
+		p.Pacer.Pause()
+		return p.Marks.Saved(ctx, p.saved.Through)
 	}
 	return nil
 }

@@ -409,4 +409,4 @@ func (r *rows) Raise(ctx context.Context, row store.Row) error {
 	return r.Save(ctx, []store.Row{row})
 }
 
-func (w *world) Saved(hlc.Timestamp) error { return nil }
+func (w *world) Saved(context.Context, hlc.Timestamp) error { return nil }

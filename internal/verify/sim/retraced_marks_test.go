@@ -7,7 +7,6 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -38,13 +37,16 @@ func TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain(t *testing.T) {
 			defer close(finalized)
 			answer(s, api.Finalize, &recantpb.FinalizeRequest{})
 		}()
-		var broken error
-		for began := time.Now(); broken == nil && time.Since(began) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
-			if r, _ := get(s.machines[0], "link/0"); len(r.GetOpenConflicts()) > 0 {
-				broken = fmt.Errorf("a settled record is marked: %v", r)
+		check := func() {
+			for key, open := range map[string]int{"link/0": 0, "link/99": 1} {
+				if r, _ := get(s.machines[0], key); r != nil && len(r.GetOpenConflicts()) != open {
+					s.t.Fatalf("%s should have %d marks: %v", key, open, r)
+				}
 			}
 		}
+		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
+			check()
+		}
 		<-finalized
-		knownbug.Shows(s.t, "finalize-marks-settled-records", broken)
 	})
 }

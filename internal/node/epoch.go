@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -22,7 +21,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -75,9 +73,9 @@ func (p *process) settle(ctx context.Context, due *epoch.Due) error {
 }
 
 // writeSalvage returns the path of the file to import. The other has each change as an audit shows it.
-func (o Options) writeSalvage(name string, changes iter.Seq2[*recantpb.Change, error]) (string, error) {
+func (o Options) writeSalvage(name string, changes salvage.Changes) (string, error) {
 	dir := o.FS.PathJoin(o.Dir, salvageDir)
-	write := func(name string, encode func(io.Writer, iter.Seq2[*recantpb.Change, error]) error) error {
+	write := func(name string, encode func(io.Writer, salvage.Changes) error) error {
 		draft := o.FS.PathJoin(dir, durable.DraftPrefix+name)
 		file, err := o.FS.Create(draft, vfs.WriteCategoryUnspecified)
 		if err != nil {

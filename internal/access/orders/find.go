@@ -72,7 +72,8 @@ func offer(lacking epoch.Lacking, some lostOrders) (left []string, _ error) {
 // find returns the orders that the cluster may replay, and the keys of the others.
 func find(lacking epoch.Lacking) (all lostOrders, others []string, _ error) {
 	all.Tokens = map[string]auth.TokenRecord{}
-	for c, err := range lacking.Changes {
+	for lost, err := range lacking.Changes {
+		c := lost.Change
 		if err != nil {
 			return all, nil, err
 		}

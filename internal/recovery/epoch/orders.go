@@ -3,17 +3,17 @@ package epoch
 import (
 	"context"
 	"encoding/json"
-	"iter"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Lacking is the changes that only a fenced disk has, for whoever finds operators' orders among them.
 type Lacking struct {
 	ClusterID string
-	Changes   iter.Seq2[*recantpb.Change, error]
+	Changes   salvage.Changes
 	// LeftOut is the stamp of the recovery that left the disk out. It is zero if there was none, or if an operator
 	// has chosen to give the disk's epoch up.
 	LeftOut hlc.Timestamp

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 	"sort"
@@ -18,7 +17,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/locks"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Data is a stopped node's.
@@ -29,7 +27,7 @@ type Data struct {
 	Store  *store.Store
 	Logged map[cluster.GroupID]*wal.Group
 	// Salvage makes a durable export under a name, and returns its path.
-	Salvage func(name string, changes iter.Seq2[*recantpb.Change, error]) (path string, _ error)
+	Salvage func(name string, changes salvage.Changes) (path string, _ error)
 	// OfferOrders returns the keys of those that are not known to be settled, even if it fails.
 	OfferOrders func(Lacking) (left []string, _ error)
 	Log         *slog.Logger
@@ -222,21 +220,21 @@ func (d *Due) lacking(ctx context.Context, g *store.Group, span cluster.Span, sh
 }
 
 // changesIn yields each change once, though a parent and its heir may both have it. Each key's come in order.
-func changesIn(found []surplus) iter.Seq2[*recantpb.Change, error] {
-	return func(yield func(*recantpb.Change, error) bool) {
+func changesIn(found []surplus) salvage.Changes {
+	return func(yield func(salvage.Change, error) bool) {
 		last := map[string]hlc.Timestamp{}
 		for _, s := range found {
 			past := s.group.Past()
 			for _, version := range s.versions {
 				c, err := s.group.Change(version)
 				if err != nil {
-					yield(nil, err)
+					yield(salvage.Change{}, err)
 					return
 				}
 				if version <= last[c.Key] {
 					continue
 				}
-				row := c.Proto(nil)
+				row := salvage.Change{Change: c.Proto(nil), Members: uint32(c.Members)}
 				last[row.Key] = version
 				if row.Value, err = past.Value(version); !yield(row, err) {
 					return

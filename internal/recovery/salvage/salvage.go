@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"strings"
 
@@ -27,45 +26,63 @@ type item struct {
 	Reads     []*recantpb.Ref       `json:"reads,omitempty"`
 	Scans     []*recantpb.ScanRange `json:"scans,omitempty"`
 	Together  string                `json:"together,omitzero"`
+	Lacks     string                `json:"lacks,omitzero"`
 }
 
 // Write writes JSON Lines for "recant import": for each key, the write that takes it to its last salvaged state.
 // That is conditional on the version which its first salvaged change replaced, so a record that has changed since is left alone.
 // It declares what that state was built on, and the rows that salvaged transactions join are marked as one set.
 // System records are left out, as no import may write them.
+// No transaction comes back in part. A key with changes that are held back for that gets a row for them which an import refuses.
 //
-// It reads the changes twice, so as to keep no values. Those of one key must come oldest first.
-func Write(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
-	type run struct{ base, last uint64 }
-	runs, builtOn, sets := map[string]run{}, sources{}, newSets()
-	for c, err := range changes {
-		if err != nil {
-			return err
-		}
-		r, seen := runs[c.Key]
-		if !seen {
-			r.base = c.Prev
-		}
-		runs[c.Key] = run{r.base, c.Version}
-		builtOn.add(c)
-		sets.add(c)
+// It reads the changes twice, so as to keep no values.
+func Write(w io.Writer, changes Changes) error { return Join(w, changes, nil) }
+
+// Join is Write for the changes of several disks, in any order, beside what the cluster has kept of their transactions.
+func Join(w io.Writer, changes Changes, kept Kept) error {
+	s, err := newSurvey(changes)
+	if err != nil {
+		return err
 	}
+	if err := s.holdBackParts(kept); err != nil {
+		return err
+	}
+	sets, written := s.sets(), map[ref]bool{}
 	for c, err := range changes {
 		if err != nil {
 			return err
 		}
-		if r := runs[c.Key]; c.Version == r.last && (r.base != 0 || len(c.Value) > 0) && !recantpb.IsSystemKey(c.Key) {
-			it := itemOf(c, r.base)
-			it.Together = sets.of(c.Key)
-			it.Reads, it.Scans = builtOn.of(ref{c.Key, c.Version}, ref{c.Key, r.base}, func(key string) bool {
-				return key == c.Key || it.Together != "" && sets.of(key) == it.Together
-			})
+		if it, has := s.rowOf(c.Change, sets); has && !written[ref{c.Key, c.Version}] {
+			written[ref{c.Key, c.Version}] = true
 			if err := apijson.Encode(w, it); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// rowOf returns a row for the last change of a key that comes back, and for the last that is held back.
+func (s *survey) rowOf(c *recantpb.Change, sets sets) (it item, has bool) {
+	r := s.runs[c.Key]
+	if r == nil || recantpb.IsSystemKey(c.Key) {
+		return it, false
+	}
+	base := r.steps[0].prev
+	switch {
+	case r.whole > 0 && c.Version == r.steps[r.whole-1].version:
+		it, has = itemOf(c, base), base != 0 || len(c.Value) > 0
+		it.Together = sets.of(c.Key)
+	case c.Version == r.steps[len(r.steps)-1].version:
+		it, has = itemOf(c, base), true
+		it.Lacks = r.lacks
+	default:
+		return it, false
+	}
+	it.Reads, it.Scans = s.builtOn.of(ref{c.Key, c.Version}, ref{c.Key, base}, func(read ref) bool {
+		return read.key == c.Key || it.Together != "" && sets.of(read.key) == it.Together && s.comesBack(read)
+	})
+	return it, has
 }
 
 // namedOrders keeps the advice in a status short.
@@ -91,17 +108,4 @@ func itemOf(c *recantpb.Change, base uint64) item {
 		it.IfVersion = hlc.Timestamp(base).String()
 	}
 	return it
-}
-
-// WriteHistory writes every change, with its actor and reads, as an audit prints it.
-func WriteHistory(w io.Writer, changes iter.Seq2[*recantpb.Change, error]) error {
-	for c, err := range changes {
-		if err == nil {
-			err = apijson.Encode(w, c)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

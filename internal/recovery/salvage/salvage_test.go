@@ -3,7 +3,6 @@ package salvage
 import (
 	"errors"
 	"io"
-	"iter"
 	"strings"
 	"testing"
 
@@ -11,8 +10,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-func changes(failure error) iter.Seq2[*recantpb.Change, error] {
-	return func(yield func(*recantpb.Change, error) bool) {
+func changes(failure error) Changes {
+	return func(yield func(Change, error) bool) {
 		for _, c := range []*recantpb.Change{
 			{Key: "edited", Prev: 1, Version: 10, Actor: "ann", Value: []byte(`1`)},
 			{Key: "fleeting", Version: 11, Actor: "ann", Value: []byte(`1`)},
@@ -21,12 +20,12 @@ func changes(failure error) iter.Seq2[*recantpb.Change, error] {
 			{Key: "deleted", Prev: 2, Version: 14, Actor: "ann"},
 			{Key: "new", Version: 15, Actor: "ann", Value: []byte(`null`)},
 		} {
-			if !yield(c, nil) {
+			if !yield(Change{Change: c}, nil) {
 				return
 			}
 		}
 		if failure != nil {
-			yield(nil, failure)
+			yield(Change{}, failure)
 		}
 	}
 }
@@ -51,7 +50,7 @@ func TestEachKeyGetsItsLastStateOnConditionOfItsFirst(t *testing.T) {
 }
 
 func TestAChangeThatCannotBeReadFailsTheExport(t *testing.T) {
-	for _, write := range []func(io.Writer, iter.Seq2[*recantpb.Change, error]) error{Write, WriteHistory} {
+	for _, write := range []func(io.Writer, Changes) error{Write, WriteHistory} {
 		if err := write(io.Discard, changes(io.ErrUnexpectedEOF)); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Errorf("got %v", err)
 		}

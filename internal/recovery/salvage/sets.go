@@ -1,7 +1,5 @@
 package salvage
 
-import "github.com/harbor-mutual/recant/recantpb"
-
 // sets joins the salvaged transactions that share a key, since a key gets one row for all its changes.
 type sets struct {
 	// txnOf has one transaction of each key, and parent leads from that to the one that names its set.
@@ -10,12 +8,9 @@ type sets struct {
 
 func newSets() sets { return sets{map[string]string{}, map[string]string{}} }
 
-func (s sets) add(c *recantpb.Change) {
-	if c.Txn == "" {
-		return
-	}
-	if known, own := s.of(c.Key), s.root(c.Txn); known == "" {
-		s.txnOf[c.Key] = own
+func (s sets) add(key, txn string) {
+	if known, own := s.of(key), s.root(txn); known == "" {
+		s.txnOf[key] = own
 	} else if known != own {
 		s.parent[own] = known
 	}

@@ -49,7 +49,7 @@ func declarable(scan *recantpb.ScanRange) *recantpb.ScanRange {
 //
 // The recovery's trace lists for review a row that declares a lost version. So a row keeps such a read unless that key comes back together with it,
 // as nothing else would tie it to the key's new version. Past what a write may declare, it declares the salvaged change itself.
-func (s sources) of(salvaged, replaced ref, together func(key string) bool) (reads []*recantpb.Ref, scans []*recantpb.ScanRange) {
+func (s sources) of(salvaged, replaced ref, together func(read ref) bool) (reads []*recantpb.Ref, scans []*recantpb.ScanRange) {
 	seen, seenScans := map[ref]bool{replaced: true}, map[change.Scan]bool{}
 	for queue := []ref{salvaged}; len(queue) > 0; queue = queue[1:] {
 		fitReads, fitScans := reads, scans
@@ -61,7 +61,7 @@ func (s sources) of(salvaged, replaced ref, together func(key string) bool) (rea
 			if lost {
 				queue = append(queue, read)
 			}
-			if !lost || !together(read.key) {
+			if !lost || !together(read) {
 				reads = append(reads, &recantpb.Ref{Key: read.key, Version: read.version})
 			}
 			seen[read] = true

@@ -13,9 +13,9 @@ import (
 // rowsOf returns each key's row as an import reads it, and its set.
 func rowsOf(t *testing.T, changes []*pb.Change) (rows map[string]*pb.Write, sets map[string]string) {
 	var file strings.Builder
-	err := Write(&file, func(yield func(*pb.Change, error) bool) {
+	err := Write(&file, func(yield func(Change, error) bool) {
 		for _, c := range changes {
-			yield(c, nil)
+			yield(Change{Change: c}, nil)
 		}
 	})
 	if err != nil {
@@ -64,8 +64,10 @@ func TestARowWithTooManySourcesDeclaresItsLostVersion(t *testing.T) {
 
 func TestRowsThatTransactionsJoinAreOneSet(t *testing.T) {
 	var changes []*pb.Change
+	last := map[string]uint64{}
 	for i, member := range []string{"a1", "b1", "c2", "d2", "e3", "f3", "b4", "c4", "a", "g"} {
-		changes = append(changes, &pb.Change{Key: member[:1], Txn: member[1:], Version: uint64(i + 1), Value: []byte("1")})
+		changes = append(changes, &pb.Change{Key: member[:1], Txn: member[1:], Prev: last[member[:1]], Version: uint64(i + 1), Value: []byte("1")})
+		last[member[:1]] = uint64(i + 1)
 	}
 	if _, s := rowsOf(t, changes); s["a"] == "" || s["a"] != s["b"] || s["a"] != s["c"] || s["a"] != s["d"] || s["e"] == "" || s["e"] != s["f"] || s["e"] == s["a"] || s["g"] != "" {
 		t.Errorf("the sets are %v", s)

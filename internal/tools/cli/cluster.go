@@ -42,7 +42,7 @@ nodes then refuse it, and if it is running it exits. Its name cannot be used aga
 command does not stop the removal.`,
 			Example: `  recant cluster remove n3 --reason "machine destroyed"`,
 		}),
-		a.configureCommand(), a.recoverCommand(), a.vouchCommand(), a.finalizeCommand())
+		a.configureCommand(), a.recoverCommand(), a.salvageCommand(), a.vouchCommand(), a.finalizeCommand())
 }
 
 func (a *app) joinTokenCommand() *cobra.Command {

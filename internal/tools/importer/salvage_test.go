@@ -1,12 +1,11 @@
 package importer_test
 
 import (
-	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/tools/importer"
@@ -17,16 +16,16 @@ import (
 func TestATransactionInTwoNodesSalvagesComesBackWholeOrNotAtAll(t *testing.T) {
 	c := nodetest.Start(t, 1).Dial()
 	change(t, c, client.OpPut, "debit", `"edited since"`)
-	var divided error
-	for _, key := range []string{"debit", "credit"} {
+	for _, try := range [][2]string{{"debit", "invalid"}, {"credit", "invalid"}, {"debit credit credit", "exists exists"}, {"other credit", "written written"}} {
 		var file strings.Builder
-		member := &recantpb.Change{Key: key, Version: 1, Txn: "transfer", Value: []byte("30")}
-		if err := salvage.Write(&file, func(yield func(*recantpb.Change, error) bool) { yield(member, nil) }); err != nil {
+		err := salvage.Write(&file, func(yield func(salvage.Change, error) bool) {
+			_ = slices.ContainsFunc(strings.Fields(try[0]), func(key string) bool {
+				return !yield(salvage.Change{Change: &recantpb.Change{Key: key, Version: 1, Txn: "transfer", Value: []byte("30")}, Members: 2}, nil)
+			})
+		})
+		if err != nil {
 			t.Fatal(err)
 		}
-		if got, _ := load(t, c, file.String(), intake.Options{Skipping: true}, importer.Options{}); got == "written" {
-			divided = errors.New("only the " + key + " came back")
-		}
+		wantLoad(t, c, file.String(), intake.Options{Skipping: true}, importer.Options{}, try[1])
 	}
-	knownbug.Shows(t, "salvage-files-divide-transaction", divided)
 }

@@ -245,29 +245,35 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		return recantpb.Invalidf(
 			`%s; a row is {"key":…,"value":…}, or is stored whole with a flag such as --key 'policy/{id}'`, recantpb.AsError(err, client.CodeInvalid).Message)
 	}
-	item, together := decodeItem(text)
-	r.Write.Key, r.Together = item.Key, together
+	item, set := decodeItem(text)
+	r.Write.Key, r.Together = item.Key, set.Together
 	if item.Err != nil {
 		return item.Err
 	}
 	r.Item, r.Write = item.Write, writeOf(item.Write, o.Defaults)
+	if set.Lacks != "" {
+		return recantpb.Invalidf(`%.100q needs the transaction %.40s, of which this file has only a part; join the salvages of all fenced nodes with "recant cluster salvage"`, item.Key, set.Lacks)
+	}
 	return cmp.Or(checkSame("run", r.Write.Run, "--run", o.Defaults.Run), checkSame("actor", r.Write.Actor, "--as", o.Defaults.Actor))
 }
 
+// itemSet is what a salvage adds to an item: the name of its set, or a transaction that keeps it from being written.
+type itemSet struct {
+	Together string `json:"together"`
+	Lacks    string `json:"lacks"`
+}
+
 // decodeItem reads an item of a batch, which in a file may name a set of rows that go together.
-func decodeItem(text []byte) (_ apijson.Item, together string) {
-	type set struct {
-		Together string `json:"together"`
-	}
+func decodeItem(text []byte) (apijson.Item, itemSet) {
 	var row struct {
 		Form apijson.ItemForm `json:",embed"`
-		Set  set              `json:",embed"`
+		Set  itemSet          `json:",embed"`
 	}
 	if err := apijson.Decode(text, &row); err != nil {
 		_ = json.Unmarshal(text, &row.Set, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // so that the set fails with its row
-		return apijson.Item{Key: apijson.DecodeItem(text).Key, Err: err}, row.Set.Together
+		return apijson.Item{Key: apijson.DecodeItem(text).Key, Err: err}, row.Set
 	}
-	return row.Form.Item(), row.Set.Together
+	return row.Form.Item(), row.Set
 }
 
 // checkSame refuses a row that a rollback of the import's run or actor would miss.

@@ -1,0 +1,69 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harbor-mutual/recant/internal/tools/intake"
+	pb "github.com/harbor-mutual/recant/recantpb"
+)
+
+func each(changes ...Change) Changes {
+	return func(yield func(Change, error) bool) {
+		_ = slices.ContainsFunc(changes, func(c Change) bool { return !yield(c, nil) })
+	}
+}
+
+func TestWhatFollowsAPartOfATransactionIsHeldBackWithIt(t *testing.T) {
+	// Each is a key and a transaction of two changes. Its value is its version.
+	var changes []Change
+	last := map[string]uint64{}
+	for i, member := range strings.Fields("a1 b1 a2 a3 c3 c d") {
+		key, version := member[:1], uint64(i+1)
+		changes = append(changes, Change{&pb.Change{Key: key, Txn: member[1:], Prev: last[key], Version: version, Value: fmt.Append(nil, version)}, 2})
+		last[key] = version
+	}
+	slices.Reverse(changes)
+	for kept, want := range map[string]string{"": "d=7 c=6! a=4! b=2+ a=1+", "a": "d=7 c=6! a=4! b=2+ a=1+", "z": "d=7 c=6+ a=4+ b=2+"} {
+		var file strings.Builder
+		if err := Join(&file, each(slices.Concat(changes, changes)...), func(string) ([]string, error) { return strings.Fields(kept), nil }); err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		for row := range intake.NewFile(strings.NewReader(file.String()), intake.Options{}).Rows {
+			got = append(got, fmt.Sprintf("%s=%s%s%s", row.Write.Key, row.Write.Value, map[bool]string{true: "+"}[row.Together != ""], map[bool]string{true: "!"}[row.Err != nil]))
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("if the cluster has kept %q, the rows are %q, want %q", kept, got, want)
+		}
+	}
+}
+
+func TestDifferentHistoriesAreNotJoined(t *testing.T) {
+	rivals := each(Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 2}}, Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 3}})
+	if err := Write(&strings.Builder{}, rivals); pb.CodeOf(err) != pb.Code_CODE_INVALID {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHistoryReadsBack(t *testing.T) {
+	want := Change{&pb.Change{Key: "k", Version: 9, Prev: 8, Actor: "ann", Op: pb.Op_OP_REVERT, Restores: 7, Txn: "t", Value: []byte(`{"n":1.50,"s":"\u00e9"}`),
+		Reads: []*pb.Ref{{Key: "r", Version: 2}}, Scans: []*pb.ScanRange{{Prefix: "p/", Field: "f", Equals: []byte("1"), AsOf: 3}}}, 3}
+	var file strings.Builder
+	if err := WriteHistory(&file, each(want, want)); err != nil {
+		t.Fatal(err)
+	}
+	read := 0
+	for got, err := range ReadHistory(strings.NewReader(file.String())) {
+		if read++; err != nil || got.Members != want.Members || !proto.Equal(got.Change, want.Change) {
+			t.Errorf("%s reads as %v, %v", &file, got, err)
+		}
+	}
+	if read != 2 {
+		t.Errorf("%d changes were read", read)
+	}
+}

@@ -18,6 +18,7 @@ func DecodeChange(text []byte) (*recantpb.Change, error) {
 		Reads    []ref          `json:"reads"`
 		Scans    scans          `json:"scans"`
 		Restores version        `json:"restores"`
+		Run      string         `json:"run"`
 		Txn      string         `json:"txn"`
 		Value    jsontext.Value `json:"value"`
 	}
@@ -29,5 +30,5 @@ func DecodeChange(text []byte) (*recantpb.Change, error) {
 	}
 	op, err := ParseName[recantpb.Op](form.Op)
 	return &recantpb.Change{Key: form.Key, Version: uint64(form.Version), Actor: form.Actor, Op: op, Prev: uint64(form.Prev),
-		Reads: mapped(form.Reads, ref.proto), Scans: form.Scans, Restores: uint64(form.Restores), Txn: form.Txn, Value: form.Value}, err
+		Reads: mapped(form.Reads, ref.proto), Scans: form.Scans, Restores: uint64(form.Restores), Run: form.Run, Txn: form.Txn, Value: form.Value}, err
 }

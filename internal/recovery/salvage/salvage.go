@@ -22,6 +22,7 @@ type item struct {
 	Key       string                `json:"key"`
 	Value     jsontext.Value        `json:"value,omitzero"`
 	IfVersion string                `json:"if_version,omitzero"`
+	Run       string                `json:"run,omitzero"`
 	Reason    string                `json:"reason"`
 	Reads     []*recantpb.Ref       `json:"reads,omitempty"`
 	Scans     []*recantpb.ScanRange `json:"scans,omitempty"`
@@ -64,7 +65,7 @@ func Join(w io.Writer, changes Changes, kept Kept) error {
 
 // rowOf returns a row for the last change of a key that comes back, and for the last that is held back.
 func (s *survey) rowOf(c *recantpb.Change, sets sets) (it item, has bool) {
-	r := s.runs[c.Key]
+	r := s.lines[c.Key]
 	if r == nil || recantpb.IsSystemKey(c.Key) {
 		return it, false
 	}
@@ -82,6 +83,11 @@ func (s *survey) rowOf(c *recantpb.Change, sets sets) (it item, has bool) {
 	it.Reads, it.Scans = s.builtOn.of(ref{c.Key, c.Version}, ref{c.Key, base}, func(read ref) bool {
 		return read.key == c.Key || it.Together != "" && sets.of(read.key) == it.Together && s.comesBack(read)
 	})
+	// An undo of another run would miss the row, so the recovery must list it.
+	if own := (&recantpb.Ref{Key: c.Key, Version: c.Version}); !slices.ContainsFunc(it.Reads, func(read *recantpb.Ref) bool { return read.Key == own.Key && read.Version == own.Version }) &&
+		slices.ContainsFunc(r.steps, func(s step) bool { return s.version < c.Version && s.run != "" && s.run != c.Run }) {
+		it.Reads = append(it.Reads, own)
+	}
 	return it, has
 }
 
@@ -100,7 +106,7 @@ func Orders(keys []string) string {
 }
 
 func itemOf(c *recantpb.Change, base uint64) item {
-	it := item{Op: "put", Key: c.Key, Value: c.Value, Reason: fmt.Sprintf("salvaged: version %s by %s", hlc.Timestamp(c.Version), c.Actor)}
+	it := item{Op: "put", Key: c.Key, Value: c.Value, Run: c.Run, Reason: fmt.Sprintf("salvaged: version %s by %s", hlc.Timestamp(c.Version), c.Actor)}
 	if len(c.Value) == 0 {
 		it.Op, it.Value = "delete", nil
 	}

@@ -9,17 +9,17 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Kept returns the keys of those changes of a transaction that the cluster has.
-type Kept func(txn string) ([]string, error)
+// Kept returns those changes of a transaction that the cluster has.
+type Kept func(txn string) ([]*recantpb.Ref, error)
 
-// step is a change in its key's run.
+// step is a change in its key's line.
 type step struct {
 	version, prev uint64
-	txn           string
+	txn, run      string
 }
 
-// run is one key's changes, oldest first.
-type run struct {
+// line is one key's changes, oldest first.
+type line struct {
 	steps []step
 	// whole counts those that can come back. The next is part of the transaction lacks, or is tied to one that is.
 	whole int
@@ -33,13 +33,13 @@ type transaction struct {
 
 // survey is what some changes are, apart from their values.
 type survey struct {
-	runs    map[string]*run
+	lines   map[string]*line
 	txns    map[string]transaction
 	builtOn sources
 }
 
 func newSurvey(changes Changes) (*survey, error) {
-	s := &survey{map[string]*run{}, map[string]transaction{}, sources{}}
+	s := &survey{map[string]*line{}, map[string]transaction{}, sources{}}
 	for c, err := range changes {
 		if err != nil {
 			return nil, err
@@ -48,13 +48,13 @@ func newSurvey(changes Changes) (*survey, error) {
 			continue
 		}
 		s.builtOn.add(c.Change)
-		r := cmp.Or(s.runs[c.Key], &run{})
-		s.runs[c.Key], r.steps, r.whole = r, append(r.steps, step{c.Version, c.Prev, c.Txn}), r.whole+1
+		r := cmp.Or(s.lines[c.Key], &line{})
+		s.lines[c.Key], r.steps, r.whole = r, append(r.steps, step{c.Version, c.Prev, c.Txn, c.Run}), r.whole+1
 		if t := s.txns[c.Txn]; c.Txn != "" {
 			s.txns[c.Txn] = transaction{max(t.size, c.Members), append(t.members, ref{c.Key, c.Version})}
 		}
 	}
-	for key, r := range s.runs {
+	for key, r := range s.lines {
 		slices.SortFunc(r.steps, func(a, b step) int { return cmp.Compare(a.version, b.version) })
 		for i, next := range r.steps[1:] {
 			// Two leaders may each have made a transaction's change from its lock.
@@ -67,7 +67,7 @@ func newSurvey(changes Changes) (*survey, error) {
 	return s, nil
 }
 
-// holdBackParts ends each run before any transaction of which a change is neither here nor in the cluster.
+// holdBackParts ends each line before any transaction of which a change is neither here nor in the cluster.
 func (s *survey) holdBackParts(kept Kept) error {
 	for _, txn := range slices.Sorted(maps.Keys(s.txns)) {
 		t, keys := s.txns[txn], map[string]bool{}
@@ -79,8 +79,11 @@ func (s *survey) holdBackParts(kept Kept) error {
 			if err != nil {
 				return err
 			}
-			for _, key := range others {
-				keys[key] = true
+			for _, other := range others {
+				if keys[other.Key] && s.lines[other.Key].steps[0].txn == txn { // the cluster has made it again from its lock
+					s.lines[other.Key].steps[0].prev = other.Version
+				}
+				keys[other.Key] = true
 			}
 		}
 		if len(keys) < int(t.size) {
@@ -93,7 +96,7 @@ func (s *survey) holdBackParts(kept Kept) error {
 // holdBack leaves out a transaction, the later changes to its keys, whose values include its own, and so their transactions too.
 func (s *survey) holdBack(txn string) {
 	for queue := slices.Clone(s.txns[txn].members); len(queue) > 0; queue = queue[1:] {
-		for r := s.runs[queue[0].key]; r.whole > 0 && r.steps[r.whole-1].version >= queue[0].version; {
+		for r := s.lines[queue[0].key]; r.whole > 0 && r.steps[r.whole-1].version >= queue[0].version; {
 			r.whole, r.lacks = r.whole-1, txn
 			queue = append(queue, s.txns[r.steps[r.whole].txn].members...)
 			delete(s.txns, r.steps[r.whole].txn)
@@ -103,7 +106,7 @@ func (s *survey) holdBack(txn string) {
 
 // comesBack reports whether a salvaged change is not held back.
 func (s *survey) comesBack(c ref) bool {
-	r := s.runs[c.key]
+	r := s.lines[c.key]
 	return r.whole > 0 && c.version <= r.steps[r.whole-1].version
 }
 

@@ -30,16 +30,29 @@ func TestWhatFollowsAPartOfATransactionIsHeldBackWithIt(t *testing.T) {
 	slices.Reverse(changes)
 	for kept, want := range map[string]string{"": "d=7 c=6! a=4! b=2+ a=1+", "a": "d=7 c=6! a=4! b=2+ a=1+", "z": "d=7 c=6+ a=4+ b=2+"} {
 		var file strings.Builder
-		if err := Join(&file, each(slices.Concat(changes, changes)...), func(string) ([]string, error) { return strings.Fields(kept), nil }); err != nil {
+		if err := Join(&file, each(slices.Concat(changes, changes)...), func(string) ([]*pb.Ref, error) { return []*pb.Ref{{Key: kept}}[:len(kept)], nil }); err != nil {
 			t.Fatal(err)
 		}
 		var got []string
-		for row := range intake.NewFile(strings.NewReader(file.String()), intake.Options{}).Rows {
+		for row, err := range intake.NewFile(strings.NewReader(file.String()), intake.Options{}).Rows {
+			if err != nil {
+				t.Fatal(err)
+			}
 			got = append(got, fmt.Sprintf("%s=%s%s%s", row.Write.Key, row.Write.Value, map[bool]string{true: "+"}[row.Together != ""], map[bool]string{true: "!"}[row.Err != nil]))
 		}
 		if strings.Join(got, " ") != want {
 			t.Errorf("if the cluster has kept %q, the rows are %q, want %q", kept, got, want)
 		}
+	}
+}
+
+func TestARowKeepsItsRunOrIsListed(t *testing.T) {
+	rows, _ := rowsOf(t, []*pb.Change{
+		{Key: "one", Version: 1, Run: "bad", Value: []byte("1")},
+		{Key: "two", Version: 2, Run: "bad", Value: []byte("1")}, {Key: "two", Prev: 2, Version: 3, Value: []byte("2")},
+	})
+	if one, two := rows["one"], rows["two"]; one.Run != "bad" || len(one.Reads) > 0 || len(two.Reads) != 1 || two.Reads[0].Version != 3 {
+		t.Errorf("the rows are %v", rows)
 	}
 }
 
@@ -51,7 +64,7 @@ func TestDifferentHistoriesAreNotJoined(t *testing.T) {
 }
 
 func TestAHistoryReadsBack(t *testing.T) {
-	want := Change{&pb.Change{Key: "k", Version: 9, Prev: 8, Actor: "ann", Op: pb.Op_OP_REVERT, Restores: 7, Txn: "t", Value: []byte(`{"n":1.50,"s":"\u00e9"}`),
+	want := Change{&pb.Change{Key: "k", Version: 9, Prev: 8, Actor: "ann", Op: pb.Op_OP_REVERT, Restores: 7, Run: "r", Txn: "t", Value: []byte(`{"n":1.50,"s":"\u00e9"}`),
 		Reads: []*pb.Ref{{Key: "r", Version: 2}}, Scans: []*pb.ScanRange{{Prefix: "p/", Field: "f", Equals: []byte("1"), AsOf: 3}}}, 3}
 	var file strings.Builder
 	if err := WriteHistory(&file, each(want, want)); err != nil {

@@ -24,14 +24,14 @@ One that is still not whole is held back, with what followed it on its records. 
   recant import lost.jsonl`,
 	}
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, names []string) error {
-		return salvage.Join(a.stdout, historiesIn(names), func(txn string) (keys []string, _ error) {
+		return salvage.Join(a.stdout, historiesIn(names), func(txn string) (kept []*recantpb.Ref, _ error) {
 			for change, err := range c.Audit(ctx, &recantpb.AuditRequest{Txn: txn}) {
 				if err != nil {
 					return nil, err
 				}
-				keys = append(keys, change.Key)
+				kept = append(kept, &recantpb.Ref{Key: change.Key, Version: change.Version})
 			}
-			return keys, nil
+			return kept, nil
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,6 +14,9 @@ func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outc
 	trial := o
 	trial.DryRun, trial.Replay = true, false
 	trial.apply(ctx, c, set)
+	if len(pick(set, (*Outcome).pending)) > 0 {
+		recheckUnchanged(ctx, c, set)
+	}
 	rows := pick(set, (*Outcome).pending)
 	if i := slices.IndexFunc(set, func(row Outcome) bool { return row.Err != nil }); i >= 0 {
 		for _, row := range rows {
@@ -28,6 +32,30 @@ func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outc
 			row.Err = err
 		}
 	}
+}
+
+// recheckUnchanged keeps a record that has its row's value from excusing that row from a set. The value may be another
+// writer's, as of a counter. Only what an earlier import has written of a set that was too large is left alone.
+func recheckUnchanged(ctx context.Context, c *client.Client, set []Outcome) {
+	for _, row := range pick(set, func(row *Outcome) bool { return row.Unchanged && !row.Write.Overwrite }) {
+		if row.found.Version == row.Write.IfVersion {
+			row.Unchanged = row.found.Value == nil // or else the commit checks it
+		} else if own, err := row.wroteFound(ctx, c); !own {
+			row.Unchanged = false
+			row.Err = cmp.Or[error](err, recantpb.Errorf(client.CodeVersionMismatch, "%.100q has changed since, though to the row's value", row.Write.Key))
+			return
+		}
+	}
+}
+
+// wroteFound goes by the reason, which in a salvage names the lost version.
+func (o *Outcome) wroteFound(ctx context.Context, c *client.Client) (bool, error) {
+	for change, err := range c.Audit(ctx, &recantpb.AuditRequest{Keys: []string{o.Write.Key}, From: uint64(o.Write.IfVersion)}) {
+		if err != nil || change.Version == uint64(o.found.Version) {
+			return err == nil && change.Reason != "" && change.Reason == o.Write.Reason, err
+		}
+	}
+	return false, nil
 }
 
 // commit writes rows in one transaction, or in several if they are too many for that. It stops at the first that fails.

@@ -30,6 +30,18 @@ func TestASetOfRowsIsWrittenWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestASetFailsIfARecordHasSinceGotItsRowsValue(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	change(t, c, client.OpPut, "b", "1")
+	skipping := intake.Options{Skipping: true}
+	wantLoad(t, c, rowOfSet("a", "1")+rowOfSet("b", "1"), skipping, importer.Options{}, "version_mismatch version_mismatch")
+	wantValueOfA(t, c, "")
+
+	own := `{"op":"put","key":"c","value":1,"together":"2","reason":"salvaged: version 1"}` + "\n"
+	wantLoad(t, c, own, skipping, importer.Options{}, "written")
+	wantLoad(t, c, own+rowOfSet("d", "2"), skipping, importer.Options{}, "unchanged written")
+}
+
 func TestASetThatNoTransactionCanHoldIsWrittenInSeveral(t *testing.T) {
 	const rows = 2500
 	var file strings.Builder

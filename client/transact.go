@@ -234,10 +234,16 @@ func (tx *Tx) Patch(key string, patch []byte) error {
 	return tx.save(Write{Op: OpPatch, Key: key, Value: patch}, value)
 }
 
-// Delete removes a record, which it reads if the run has not.
+// Delete removes a record, which it reads if the run has not. Once Resolves is set, it also settles one that is to stay deleted.
 func (tx *Tx) Delete(key string) error {
-	if _, err := first(tx.load(key)); err != nil {
+	found, err := tx.load(key)
+	if err != nil {
 		return err
+	}
+	if _, saved := tx.saved[key]; saved || tx.Resolves == "" || found[0].Version == 0 {
+		if _, err := first(found, nil); err != nil {
+			return err
+		}
 	}
 	if err := tx.save(Write{Op: OpDelete, Key: key}, nil); err != nil {
 		return err

@@ -1321,8 +1321,13 @@ class Transaction:
         self._save(key, value, {"op": "put", "value": value} if key in self._saved else {"op": "patch", "patch": patch})
 
     def delete(self, key: str) -> None:
-        """Delete a record, which it reads if the run has not."""
-        self.get(key)
+        """Delete a record, which it reads if the run has not. With resolves, it also settles one that is to stay deleted."""
+        try:
+            self.get(key)
+        except Error as error:
+            if error.code != "not_found" or not error.version or key in self._saved or "resolves" not in self._reader._labels:
+                raise
+            return self._save(key, None, {"op": "delete"})
         self._save(key, None, {"op": "delete"})
         if key not in self._seen or not self._seen[key].exists:  # the run itself had created it
             del self._saved[key], self._writes[key]

@@ -118,6 +118,18 @@ class Calm(WithClient):
         self.client.transact(lambda tx: tx.put("mend/2", tx.get("mend/2").value - 5), resolves=rollback)
         self.assertEqual([(c["state"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [("resolved", 1)] * 2)
 
+    def test_a_transaction_settles_a_record_that_stays_deleted(self):
+        self.client.delete("gone/1", if_version=self.client.put("gone/1", 5, if_version=self.client.put("gone/1", 1), run="then-gone"))
+        rollback = self.client.call("POST", "/v1/rollbacks", {"select": {"run": "then-gone"}})["id"]
+        while self.client.call("GET", "/v1/rollbacks/" + rollback)["state"] != "complete":
+            time.sleep(0.02)
+        for key, resolves in (("gone/1", None), ("gone/never", rollback)):
+            with self.assertRaises(recant.Error) as refusal:
+                self.client.transact(lambda tx, key=key: tx.delete(key), resolves=resolves)
+            self.assertEqual(refusal.exception.code, "not_found")
+        self.client.transact(lambda tx: tx.delete("gone/1"), resolves=rollback)
+        self.assertEqual([c["state"] for c in self.client.conflicts(rollback)], ["resolved"])
+
     def test_a_rollback_follows_an_edits_scans_and_reads_of_the_past(self):
         self.client.write({"op": "put", "key": f"sum/claim/{i:04}", "value": 1} for i in range(2500))
         good = self.client.after

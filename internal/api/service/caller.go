@@ -118,7 +118,7 @@ func (c Caller) checkActingFor(actor string) error {
 		return nil
 	}
 	if !c.claims.Has(auth.Delegate) {
-		return forbiddenf("only a delegate may act for another actor, and %q is not one", c.claims.Subject)
+		return forbiddenf("only a delegate may act for another actor, and the token lacks that role")
 	}
 	return checkAuthor("the actor", actor)
 }

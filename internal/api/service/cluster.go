@@ -24,6 +24,10 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 		}
 		routes := s.deps.Router.Routes()
 		routes.Partitions = c.partitionsInReach(routes.Partitions)
+		routes.CallerPrefixes = c.claims.Prefixes
+		for _, role := range c.claims.Roles {
+			routes.CallerRoles = append(routes.CallerRoles, string(role))
+		}
 		return routes, nil
 	})
 }

@@ -47,7 +47,7 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	for _, row := range pick(batch, (*Outcome).pending) {
 		row.Write.IfChanged = row.Write.IfChanged || !o.Replay
 		if o.DryRun {
-			_, row.Err = row.checked()
+			_, row.Err = row.checked(o.grant)
 		}
 	}
 	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
@@ -120,7 +120,7 @@ func look(ctx context.Context, c *client.Client, rows []*Outcome) {
 		if err == nil {
 			row.found = found[i]
 		} else {
-			_, invalid := row.checked() // it says more than a refusal to read
+			_, invalid := row.checked(service.Grant{}) // it says more than a refusal to read
 			row.Err = cmp.Or(invalid, err)
 		}
 	}
@@ -139,18 +139,18 @@ func (o *Outcome) declareSource() {
 }
 
 // checked returns the row's write as a node would pass it to a leader, or why it would not.
-func (o *Outcome) checked() (*recantpb.Write, error) {
+func (o *Outcome) checked(by service.Grant) (*recantpb.Write, error) {
 	w, m := &o.Write, cmp.Or(o.Item, new(recantpb.Write))
 	m.Op, m.Key, m.Value, m.Actor, m.Run, m.Reason = w.Op, w.Key, w.Value, w.Actor, w.Run, w.Reason
 	m.IfVersion, m.Overwrite, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.IfChanged
-	err := service.CheckWrite(m)
+	err := by.CheckWrite(m)
 	w.Value = m.Value
 	return m, err
 }
 
 // foresee returns why the row would be refused, if its record stays as it was found.
 func (o *Outcome) foresee() error {
-	m, err := o.checked()
+	m, err := o.checked(service.Grant{})
 	if err != nil {
 		return err
 	}

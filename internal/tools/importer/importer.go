@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -36,6 +37,8 @@ type Options struct {
 	Recreate bool
 	// Checked, if set, is told how many rows have been checked, before any is written.
 	Checked func(rows int)
+
+	grant service.Grant
 }
 
 // Outcome is what became of a row. If it has no Err and is not Unchanged, it was written.
@@ -55,7 +58,10 @@ var ErrRefused = errors.New("some rows failed, so nothing was written")
 // is read with Skipping. Then it writes the rows, and reports their outcomes in the file's order, a batch at a time,
 // with the sets that go together last.
 // It stops at a failure that the rows to come would share. Rows after the last that it reported may have been written.
-func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, report func([]Outcome)) error {
+func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, report func([]Outcome)) (err error) {
+	if o.grant, err = service.AskGrant(ctx, c.Service()); err != nil {
+		return err
+	}
 	if !o.DryRun {
 		if err := o.check(ctx, c, file, report); err != nil {
 			return err

@@ -1,11 +1,9 @@
 package importer_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/tools/importer"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
@@ -23,9 +21,10 @@ func TestARowThatTheTokenForbidsStopsTheWholeFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	var partly error
-	if got, _ := load(t, c, rowA+`{"op":"put","key":"ab","value":1,"actor":"ann"}`, intake.Options{}, importer.Options{}); got == "written forbidden" {
-		partly = errors.New("the first row was written")
+	for _, forbidden := range []string{`"actor":"ann"`, `"resolves":"rb-0123456789abcdef"`, `"reads":[{"key":"b","version":"0000000000000001"}]`} {
+		got, _ := load(t, c, rowA+`{"op":"put","key":"ab","value":1,`+forbidden+`}`, intake.Options{}, importer.Options{})
+		if _, err := c.Get(t.Context(), "a"); got != "forbidden" || client.CodeOf(err) != client.CodeNotFound {
+			t.Fatalf("with %s, the rows were %q, and a read of the first got %v", forbidden, got, err)
+		}
 	}
-	knownbug.Shows(t, "file-checks-miss-refused-rows", partly)
 }

@@ -49,6 +49,7 @@ type Settler struct {
 	OnFailure func(intake.Row, error)
 	Tally
 
+	grant service.Grant
 	// states has each row's key. One with no conflict has no state.
 	states map[string]recantpb.ConflictState
 	// held are the rows that were refused by themselves, as those of linked conflicts are.
@@ -56,7 +57,10 @@ type Settler struct {
 }
 
 // Run reads the rows twice: to check them all, and then to write.
-func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) error {
+func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) (err error) {
+	if s.grant, err = service.AskGrant(ctx, s.Client.Service()); err != nil {
+		return err
+	}
 	if err := s.check(rows); err != nil {
 		return err
 	}
@@ -125,8 +129,8 @@ func (s *Settler) checkRow(row intake.Row) error {
 		return recantpb.Invalidf(`the row needs "if_version"`)
 	}
 	s.states[w.Key] = 0
-	return service.CheckWrite(&recantpb.Write{
-		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: uint64(w.IfVersion), Overwrite: w.Overwrite, Unconditional: w.Unconditional,
+	return s.grant.CheckWrite(&recantpb.Write{
+		Resolves: s.Rollback, Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: uint64(w.IfVersion), Overwrite: w.Overwrite, Unconditional: w.Unconditional,
 		Actor: w.Actor, Run: w.Run, Reason: w.Reason, IdempotencyKey: []byte(w.IdempotencyKey),
 		Reads: row.Item.GetReads(), Scans: row.Item.GetScans(), ReadSets: row.Item.GetReadSets(),
 	})

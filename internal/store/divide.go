@@ -49,13 +49,16 @@ type divider struct {
 	brood  *brood
 }
 
-// HeirsPrepared reports whether PrepareHeirs has succeeded since the store was opened.
+// HeirsPrepared reports whether the last PrepareHeirs since the store was opened has succeeded.
 func (g *Group) HeirsPrepared() bool { return g.preparation.Load() != nil }
 
 // PrepareHeirs does the part of Divide that grows with the history, the keys and the earlyTables, while the group goes on. It needs only the
 // division's shards, heirs and Rows. It must not run beside Divide or Drop, or the Add of an heir.
 func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	s := g.store
+	if err := g.AbandonPreparation(); err != nil { // or it would outlast its heirs, which are begun anew
+		return err
+	}
 	g.swapLateRows(&lateRows{rows: map[string]string{}})
 	defer func() {
 		if err != nil {

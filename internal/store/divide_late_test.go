@@ -65,3 +65,18 @@ func TestADivisionCopiesOnlyTheRowsThatCameAfterItsPreparation(t *testing.T) {
 		})
 	}
 }
+
+func TestAPreparationThatFailsVoidsTheOneBefore(t *testing.T) {
+	d := newDice(1)
+	parent, log := d.lead(t, newDisk(t), 40)
+	division := halves(parent, 10, cluster.Span{Last: testShards - 1})
+	check(t, parent.PrepareHeirs(t.Context(), division))
+	failing := division
+	failing.Heirs = halves(parent, 10, cluster.Span{Last: 1}).Heirs // most keys then have no heir
+	same(t, "the second fails", parent.PrepareHeirs(t.Context(), failing) != nil, true)
+	same(t, "HeirsPrepared", parent.HeirsPrepared(), false)
+	check(t, parent.Divide(t.Context(), division))
+	for _, r := range division.Heirs {
+		d.checkAll(t, parent.store.Group(r.Group), log.last().after.within(r))
+	}
+}

@@ -29,8 +29,9 @@ func (g *Group) Export(w io.Writer, manifest []byte) error {
 	defer rows.Close()
 	var filter rowFilter
 	var follows uint64 // the receiver's last entry, if this is a sequel
-	if rest, ok := g.sequelTo(req.sequel, state); ok {
-		state, filter, follows = rest, req.sequel.skip, req.sequel.index
+	var extra []Row
+	if rest, lacked, ok := g.sequelTo(req.sequel, state); ok {
+		state, filter, follows, extra = rest, req.sequel.skip, req.sequel.index, lacked
 	} else if filter, err = g.shorten(&state, req.short); err != nil {
 		return g.notice(err)
 	}
@@ -42,7 +43,7 @@ func (g *Group) Export(w io.Writer, manifest []byte) error {
 	if err := g.exportSegments(out, &state, &req.held); err != nil {
 		return g.notice(err)
 	}
-	if err := exportRows(out, rows, filter); err != nil {
+	if err := exportRows(out, rows, filter, extra); err != nil {
 		return g.notice(err)
 	}
 	if follows != 0 {
@@ -158,10 +159,19 @@ func shortRows(chainFrom hlc.Timestamp) rowFilter {
 	}
 }
 
-// exportRows writes the rows after the current one.
-func exportRows(out *chunkWriter, rows *kv.Cursor, filter rowFilter) error {
+// exportRows writes the rows after the current one, merged with some extra ones.
+func exportRows(out *chunkWriter, rows *kv.Cursor, filter rowFilter, extra []Row) error {
 	w := rowWriter{out: out}
-	if err := filter.each(rows, w.add); err != nil {
+	addExtraUpTo := func(key string) (err error) {
+		for ; err == nil && len(extra) > 0 && extra[0].Key <= key; extra = extra[1:] {
+			if extra[0].Key != key {
+				err = w.add(extra[0].Key, viewString(extra[0].Value))
+			}
+		}
+		return err
+	}
+	err := filter.each(rows, func(key, value string) error { return cmp.Or(addExtraUpTo(key), w.add(key, value)) })
+	if err := cmp.Or(err, addExtraUpTo(afterIndexRows)); err != nil {
 		return err
 	}
 	return w.end()

@@ -64,21 +64,22 @@ func readSequel(r *codec.Reader) *sequel {
 	return s
 }
 
-// sequelTo returns the state that a sequel carries, if a checkpoint has all that follows the receiver's history.
-func (g *Group) sequelTo(s *sequel, state groupState) (_ groupState, ok bool) {
-	if s == nil || state.position.Index < s.index || state.lack != nil && state.lack.copied.Stamp >= s.block || g.checkShares(s.end) != nil {
-		return state, false
+// sequelTo returns the state that a sequel carries, and its lackedRows, if a checkpoint has all that follows the receiver's history.
+func (g *Group) sequelTo(s *sequel, state groupState) (_ groupState, lacked []Row, ok bool) {
+	if s == nil || state.position.Index < s.index {
+		return state, nil, false
 	}
 	for i, col := range g.columns {
 		from, err := col.Expand(state.columns[i], s.first[i])
 		if err != nil || from.Listed != s.listed[i] {
-			return state, false
+			return state, nil, false
 		}
 		from.Extent = column.Extent{From: from.Listed, Evicted: from.Listed, Listed: from.Listed}
 		state.columns[i] = from
 	}
+	lacked, err := g.lackedRows(s, &state)
 	state.lack = nil
-	return state, true
+	return state, lacked, err == nil
 }
 
 // skip is a rowFilter.

@@ -44,6 +44,40 @@ func TestAHealingReplicaCanGiveASequelToItsOwnCopy(t *testing.T) {
 	newDice(1).checkAll(t, behind, h.last().after)
 }
 
+func TestAHealingReplicaGivesASequelFromBeforeItsCopy(t *testing.T) {
+	for _, c := range []struct{ behindAt, later int }{{5, 0}, {5, 3}, {19, 0}, {20, 3}} {
+		whole, h := aged(t, 20)
+		open := func() *Group { return openStore(t, newDisk(t), catalogued()).Group(whole.id) }
+		behind, healing := open(), open()
+		must(shortCopy(whole, healing))(t)
+		for range c.later {
+			h.editAll(t, whole)
+		}
+		h.catchUp(t, healing)
+		h.applyTo(t, behind, c.behindAt)
+		if c.behindAt == 5 {
+			_, err := shortCopy(healing, behind)
+			same(t, "without the segments, it is refused", errors.Is(err, ErrMissing), true)
+		}
+		noRows := linkTo(whole)
+		noRows.refuses = string(wantsOldRows)
+		same(t, "the error", healing.Heal(t.Context(), noRows.ask) != nil, true)
+
+		altered := behind.appliedPlace()
+		same(t, "Continues", healing.Continues(altered), true)
+		altered.Chain[0]++
+		same(t, "Continues, from another history", healing.Continues(altered), false)
+
+		must(shortCopy(healing, behind))(t)
+		same(t, "Whole", behind.Whole(), true)
+		check(t, healing.Heal(t.Context(), linkTo(behind).ask))
+		for _, g := range []*Group{behind, healing} {
+			newDice(1).checkAll(t, g, h.last().after)
+			check(t, g.Scrub(noStep))
+		}
+	}
+}
+
 func TestAnotherHistoryGetsNoSequel(t *testing.T) {
 	peer, h := aged(t, 60)
 	g, _ := newDice(1).lead(t, newDisk(t), 10)

@@ -1,11 +1,10 @@
-# A replica that lags gets nothing from one that heals
-
-Open.
+# A replica that lagged got nothing from one that healed
 
 - **Found by:** A model, reading the code. The simulation then showed it, with the one that lags whole or healing, and 2 to 102 entries behind.
-- **How it shows:** It takes a fault on each of three replicas. One lags, as when it is cut off from the leader. A second gets a new disk, and a copy that ends after the first's log. The leader then dies, before the second has healed or the first has caught up.
-  The two that are left serve nothing until it returns. Nothing is lost if it does. If it does not, `cluster recover` refuses, and says to leave out the healing node or to restore a backup.
-- **Cause:** The healing replica's log begins at its copy. It cannot send the rest of the other's history either, as it lacks the index rows for that, and perhaps the segments. A short copy would take away history that only the other has, so it is refused.
-  Nor can it finish healing, as the other has no rows as far as its copy.
-- **Why it is not fixed:** The healing replica could build the missing rows from its own segments. If a segment was sealed in between, no running node has it, and a history would need a hole in its middle, which the store cannot describe.
-- **Test:** `TestAReplicaThatLagsCatchesUpFromOneThatHeals`, in internal/verify/sim.
+- **How it showed:** One replica lags, as when it is cut off from the leader. A second gets a new disk, and a copy that ends after the first's log. The leader then dies, before the second has healed or the first has caught up.
+  The two that were left served nothing until it returned, though between them they had every change.
+- **Cause:** The healing replica's log begins at its copy. It could send no sequel either, as it lacked the rows of the hash chain and the index for that. Nor could it fetch those, as the other had no rows as far as its copy.
+- **Fix:** It derives those rows from its own segments, from the laggard's hash on. It sends them only if that leads to its own hash, so another history still gets no sequel. Nothing new is sent, and only the source needs the fix.
+- **Cost:** The source reads the laggard's gap twice more, and holds its rows in memory.
+- **What must still wait:** If a segment was sealed within that gap, and the healing replica had yet to fetch it, the dead leader alone has those changes.
+- **Tests:** `sim.TestAReplicaThatLagsCatchesUpFromOneThatHeals`, `store.TestAHealingReplicaGivesASequelFromBeforeItsCopy`.

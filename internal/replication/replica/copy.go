@@ -15,10 +15,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -229,7 +231,10 @@ func (s copyServer) Fetch(req *wire.FetchRequest, stream grpc.ServerStreamingSer
 	r, err := s.host.covering(req)
 	if errors.Is(err, errContradicted) {
 		return stream.Send(&wire.Chunk{Contradicts: true})
-	} else if err != nil {
+	} else if errors.Is(err, store.ErrMissing) && r.continues(req) {
+		err = nil
+	}
+	if err != nil {
 		return err
 	}
 	s.host.exports.begin(req.Id, func(ctx context.Context, emit func([]byte) error) error {
@@ -238,6 +243,13 @@ func (s copyServer) Fetch(req *wire.FetchRequest, stream grpc.ServerStreamingSer
 		return s.paced(ctx, emit, func(out io.Writer) error { return r.store.Export(out, req.Manifest) })
 	})
 	return s.Resume(&wire.ResumeRequest{Id: req.Id}, stream)
+}
+
+// continues is checkHistory for a replica that heals, and lacks the row for the caller's place.
+func (r *Replica) continues(req *wire.FetchRequest) bool {
+	from := store.Place{Stamp: hlc.Timestamp(req.Stamp)}
+	copy(from.Chain[:], req.Chain)
+	return r.store.Continues(from)
 }
 
 // paced runs write within the budget for copies, and passes emit what it writes.

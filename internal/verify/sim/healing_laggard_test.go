@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
@@ -21,7 +20,7 @@ func TestAReplicaThatLagsCatchesUpFromOneThatHeals(t *testing.T) {
 		release()
 		time.Sleep(20 * time.Second)
 		_, err := s.tryWrite(healing)
-		knownbug.Shows(s.t, "laggard-gets-nothing-from-healing-replica", err)
+		succeed(s.t, err)
 		whole.start()
 	})
 }

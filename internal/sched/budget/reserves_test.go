@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"testing"
+	"time"
 )
 
 // People and replication leave 30% of the core, which is about half of what these reserves come to.
@@ -26,6 +27,20 @@ func TestNoClassStarvesWhenTheReservesCannotAllBeMet(t *testing.T) {
 			if least := reserveOf(b, classes[i]) / 4; worked < least {
 				t.Errorf("class %d worked for %v, not %v", classes[i], worked, least)
 			}
+		}
+	})
+}
+
+func TestLateUpkeepGetsMoreTimeBesideJobsThatRunFlatOut(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		b := simulated(1)
+		b.saturate(t.Context())
+		scrub := b.StartDue(time.Now().Add(runLength), "")
+		if worked := b.work(t, scrub)[0]; worked > runLength/100 {
+			t.Errorf("before it was due, it worked for %v of %v", worked, runLength)
+		}
+		if worked := b.work(t, scrub)[0]; worked < runLength/8 || worked > runLength/5 {
+			t.Errorf("once it was late, it worked for %v of %v", worked, runLength)
 		}
 	})
 }

@@ -225,9 +225,14 @@ func TestACopyFromAHealingReplicaTakesNoHistoryAway(t *testing.T) {
 	_ = halfHealed.Heal(t.Context(), (&link{to: whole, left: 8000, refuses: "r"}).ask) // it breaks off
 	must(shortCopy(whole, healing))(t)
 	for _, g := range []*Group{behind, halfHealed} {
-		if _, err := shortCopy(healing, g); !errors.Is(err, ErrMissing) {
+		noSequel := copyRequest{held: g.manifest(), short: g.spares()}
+		if err := healing.Export(io.Discard, noSequel.encode()); !errors.Is(err, ErrMissing) {
 			t.Errorf("the source gave %v", err)
 		}
+		before := g.MissingBytes()
+		_, err := shortCopy(healing, g)
+		same(t, "a sequel is refused, for want of segments", errors.Is(err, ErrMissing), g == behind)
+		same(t, "MissingBytes", g.MissingBytes(), before)
 		var forAnother bytes.Buffer
 		check(t, healing.Export(&forAnother, open().ShortManifest()))
 		same(t, "the receiver refuses it too", g.Import(&forAnother, 0) != nil, true)

@@ -192,7 +192,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A new leader's first reads marked a record whose resolve was below the floor](bugs/resolve-below-floor-keeps-mark.md).
 - [A new leader marked a record whose resolve was archived before the trace saw it](bugs/archived-resolve-keeps-mark.md).
 - [The empty disk of a node that was away kept two rebooted ones in doubt](bugs/away-nodes-empty-disk-blocks-reboots.md).
-- [A replica that lags gets nothing from one that heals](bugs/laggard-gets-nothing-from-healing-replica.md). Open.
+- [A replica that lags gets nothing from one that heals](bugs/laggard-gets-nothing-from-healing-replica.md).
 - [One lagging follower could have its two healthy peers killed for want of memory](bugs/lagging-follower-fills-leaders-memory.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).

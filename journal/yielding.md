@@ -60,4 +60,4 @@ What limits the rate next is the first two seconds of each late undo. Its trace 
 
 ## The scrub
 
-It has no pace. At the peak it got 8 to 16 ms a second on a node of two cores, which is its reserve of 0.5%. So it neither stops nor takes more.
+It has no pace. At the peak it got 8 to 16 ms a second on a node of two cores, which is its reserve of 0.5%. So it neither stops nor takes more. It later got [a deadline](bugs/scrub-falls-behind.md).

@@ -104,7 +104,7 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	w.ReadSets = slices.Concat(e.read.sets, e.read.wholeReadOf(w))
 	version, err := e.send(w)
 	if err == nil {
-		e.read.noteSave(key, version, op != OpDelete)
+		e.read.noteSave(key, version, op)
 	}
 	if raced(err) { // The function has learned something of the record, and may build on that.
 		e.read.addRef(Ref{Key: key, Version: Version(recantpb.AsError(err, 0).Version)})

@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"cmp"
+	"errors"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
 
@@ -26,10 +28,15 @@ func TestANodeRefusesAPutThatDeclaresOnlyAPart(t *testing.T) {
 		return err
 	}
 	wantCode(t, saveError(c.Put(ctx, put(client.ReadSetOf(bare)))), 0) // it gave no value to build on
+	newer := client.ReadSetOf(client.Record{Key: key, Version: mustPut(t, c, key, value), Value: part.Value, Partial: true})
+	wantCode(t, saveError(c.Put(ctx, put(newer, client.ReadSetOf(whole)))), client.CodeInvalid)
 	for _, set := range []client.ReadSet{client.ReadSetOf(part), page.ReadSet()} {
 		wantCode(t, saveError(c.Put(ctx, put(set))), client.CodeInvalid)
 		wantCode(t, commit(put(set)), client.CodeInvalid)
 		wantCode(t, commit(put(), set), client.CodeInvalid)
+		wantCode(t, saveError(c.Put(ctx, put(set, client.ReadSetOf(bare)))), client.CodeInvalid)
+		lookup := client.Snapshot{Range: &client.ScanRange{Prefix: "policy/", Field: "a", Equals: "2", AsOf: page.AsOf}}
+		wantCode(t, saveError(c.Put(ctx, put(set, lookup.ReadSet()))), client.CodeInvalid)
 
 		wantCode(t, saveError(c.Patch(ctx, put(set))), 0)
 		wantCode(t, saveError(c.Put(ctx, put(set, client.ReadSetOf(whole)))), 0)
@@ -47,4 +54,21 @@ func TestANodeRefusesAPutThatDeclaresOnlyAPart(t *testing.T) {
 		})
 		wantCode(t, err, 0)
 	}
+}
+
+func TestANodeRefusesAPutThatDeclaresOnlyAQuerysPart(t *testing.T) {
+	t.Parallel()
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	mustPut(t, c, "policy/1", `{"a":1,"b":1}`)
+	_, err := c.CreateIndex(ctx, "by-a", "policy/", "a")
+	wantCode(t, err, 0)
+	page, err := c.QueryPage(ctx, client.Query{Index: "by-a", Equals: 1, Fields: []string{"a"}})
+	wantCode(t, err, 0)
+	part := page.Records[0]
+	_, err = c.Put(ctx, client.Write{Key: part.Key, Value: part.Value, IfVersion: part.Version, ReadSets: []client.ReadSet{page.ReadSet()}})
+	var erased error
+	if err == nil {
+		erased = errors.New("the put erased a field")
+	}
+	knownbug.Shows(t, "put-of-partial-read-erases-fields", erased)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -214,7 +215,7 @@ func (tx *Tx) Put(key string, value []byte) error {
 	if err != nil {
 		return err
 	}
-	tx.reader.read.noteExtent(Record{Key: key, Value: value})
+	tx.reader.read.extents[key] = extent{whole: math.MaxUint64}
 	return tx.save(Write{Op: OpPut, Key: key, Value: value}, value)
 }
 

@@ -17,8 +17,8 @@ type view struct {
 
 	// keys come from reads of the present. A save on a read of the past could fail however often the function ran.
 	keys map[string]keyState
-	// whole has the keys that the run has found, and says whether it has been shown all of some value of each.
-	whole map[string]bool
+	// extents has the keys that the run has found.
+	extents map[string]extent
 	// moments are those of the snapshots that this run took of the present.
 	moments map[Version]bool
 	// listed has each key of a list with the list's moment.
@@ -39,8 +39,11 @@ type keyState struct {
 	contradicted bool
 }
 
+// extent has the newest versions of a record that a run has been shown in part, and whole.
+type extent struct{ part, whole Version }
+
 func newView() view {
-	return view{hasRef: map[Ref]bool{}, keys: map[string]keyState{}, whole: map[string]bool{}, moments: map[Version]bool{}, listed: map[Ref]bool{}}
+	return view{hasRef: map[Ref]bool{}, keys: map[string]keyState{}, extents: map[string]extent{}, moments: map[Version]bool{}, listed: map[Ref]bool{}}
 }
 
 // is takes all absences for one, as a scan does not tell a deletion's version.
@@ -94,22 +97,31 @@ func (v *view) noteState(record Record) {
 }
 
 // noteSave moves a key to the state that an edit has given it.
-func (v *view) noteSave(key string, version Version, exists bool) {
-	old := v.keys[key]
+func (v *view) noteSave(key string, version Version, op Op) {
+	old, exists := v.keys[key], op != OpDelete
+	if op == OpPut || v.extents[key].whole >= old.version {
+		v.extents[key] = extent{whole: version}
+	}
 	v.keys[key] = keyState{version: version, exists: exists, saved: true, former: append(old.former, keyState{version: old.version, exists: old.exists})}
 }
 
 func (v *view) noteExtent(record Record) {
-	if record.Exists() {
-		v.whole[record.Key] = v.whole[record.Key] || !record.Partial
+	e := v.extents[record.Key]
+	switch {
+	case !record.Exists():
+		return
+	case !record.Partial:
+		e.whole = max(e.whole, record.Version)
+	case len(record.Value) == 0: // any whole value may be put over that, as when an old one is restored
+		e.part = max(e.part, 1)
+	default:
+		e.part = max(e.part, record.Version)
 	}
+	v.extents[record.Key] = e
 }
 
-// onlyInPart reports whether all that the run has read of a record is some fields, or its version.
-func (v *view) onlyInPart(key string) bool {
-	whole, found := v.whole[key]
-	return found && !whole
-}
+// onlyInPart reports whether the newest that the run has read of a record is some fields, or it has read only its version.
+func (v *view) onlyInPart(key string) bool { return v.extents[key].part > v.extents[key].whole }
 
 // wholeReadOf returns what a put must declare so that no node takes it to be built on a part, which a declared set may be.
 func (v *view) wholeReadOf(w Write) []ReadSet {

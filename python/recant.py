@@ -971,10 +971,11 @@ class _View:
         self.reads: dict[tuple[str, str], None] = {}  # a set that keeps its order
         self.scans: list[dict] = []
         self.read_sets: list[str] = []
-        self.has_outside_reads = False
         # These come from reads of the present. A save on a read of the past could fail however often the function ran.
         self.keys: dict[str, _KeyState] = {}
-        self.whole: dict[str, bool] = {}  # whether it has seen all of some value of each record that it found
+        # The newest version of each record that it has been shown in part, and whole. Versions sort as text.
+        self.part: dict[str, str] = {}
+        self.whole: dict[str, str] = {}
         self.moments: set[str] = set()  # of the snapshots that this run took of the present
         self._listed: set[tuple[str, str]] = set()  # each key of a list, with the list's moment
 
@@ -1000,7 +1001,9 @@ class _View:
 
     def _note_extent(self, record: Record) -> None:
         if record.exists:
-            self.whole[record.key] = self.whole.get(record.key) or not record.partial
+            shown = self.part if record.partial else self.whole
+            # Any whole value may be put over a bare version, as when an old one is restored.
+            shown[record.key] = max(shown.get(record.key, ""), "0" if record.partial and not record.value else record.version)
 
     def state(self, key: str) -> _KeyState:
         """Return what a save of a key must find."""
@@ -1015,7 +1018,7 @@ class _View:
     def whole_read(self, op: str, key: str) -> list[dict]:
         """Return what a put must declare so that no node takes it to be built on a part, which a declared set may be."""
         version = self.state(key).version
-        return [{"key": key, "version": version}] if op == "put" and version and self.has_outside_reads else []
+        return [{"key": key, "version": version}] if op == "put" and version and self.read_sets else []
 
     def has_two_states(self, key: str) -> bool:
         state = self.state(key)
@@ -1127,11 +1130,10 @@ class Editor:
     def declare(self, *read_sets: str) -> None:
         """Add reads that were made outside the edit, as in an earlier request, to its later saves."""
         self._view.read_sets.extend(read_sets)
-        self._view.has_outside_reads = True
 
     def put(self, key: str, value: Any) -> str:
         """Replace a record that the edit has read whole, or create one."""
-        if not self._view.whole.get(key, True):
+        if self._view.part.get(key, "") > self._view.whole.get(key, ""):
             raise _only_part(key)
         return self._save("put", key, value=value)
 
@@ -1190,6 +1192,8 @@ class Editor:
                     self._outrun = key
             raise
         view.keys[key] = _KeyState(version, op != "delete", saved=True, former=(*state.former, _KeyState(base, state.exists)))
+        if op == "put" or view.whole.get(key, "") >= base:
+            view.whole[key] = version
         self._applied.append((key, version))
         if key in self._turns:
             self._client._note_busy(key)

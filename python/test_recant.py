@@ -118,6 +118,19 @@ class Calm(WithClient):
         self.client.transact(lambda tx: tx.put("mend/2", tx.get("mend/2").value - 5), resolves=rollback)
         self.assertEqual([(c["state"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [("resolved", 1)] * 2)
 
+    def test_an_older_whole_read_does_not_make_up_for_a_part(self):
+        old = self.client.put("parted/1", {"n": 1})
+        self.client.patch("parted/1", {"holder": "Ann"}, if_version=old)
+
+        def put_back(edit: recant.Editor, **present: object) -> None:
+            value = edit.get("parted/1", as_of=old).value
+            edit.read(["parted/1"], **present)
+            edit.put("parted/1", value)
+
+        with self.assertRaisesRegex(recant.Error, "only a part"):
+            self.client.edit(lambda edit: put_back(edit, fields=["n"]))
+        self.client.edit(lambda edit: put_back(edit, values=False))
+
     def test_a_transaction_settles_a_record_that_stays_deleted(self):
         self.client.delete("gone/1", if_version=self.client.put("gone/1", 5, if_version=self.client.put("gone/1", 1), run="then-gone"))
         rollback = self.client.call("POST", "/v1/rollbacks", {"select": {"run": "then-gone"}})["id"]

@@ -82,7 +82,7 @@ func accessTable(id string, past hlc.Timestamp) []access {
 		{"operator", "", "POST /v1/finalize", &pb.FinalizeRequest{}},
 		{"operator", "", `PUT /v1/settings {"replace_after_s":600}`, &pb.ConfigureRequest{ReplaceAfterS: 600}},
 		{anyRole, "any", "GET /v1/nodes/n3", &pb.GetNodeRequest{Node: "n3"}},
-		{"operator", "p/", `PUT /v1/partitions {"prefix":"p/new/"}`, &pb.DeclarePartitionRequest{Prefix: "p/new/"}},
+		{"operator", "", `PUT /v1/partitions {"prefix":"p/new/"}`, &pb.DeclarePartitionRequest{Prefix: "p/new/"}},
 		{anyRole, "any", "GET /v1/partitions", &pb.ListPartitionsRequest{}},
 		{"operator", "p/", `PUT /v1/indexes/byn {"prefix":"p/","field":"n"}`, &pb.CreateIndexRequest{Name: "byn", Prefix: "p/", Field: "n"}},
 		{anyRole, "p/", "GET /v1/indexes/byn", &pb.GetIndexRequest{Name: "byn"}},

@@ -17,7 +17,7 @@ const partitionsKey = recantpb.SystemPrefix + "partitions"
 func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.DeclarePartitionRequest) (*recantpb.PartitionList, error) {
 	return serve(ctx, s, c, rule{name: "declare_partition", anyOf: operators, changes: true}, func() (*recantpb.PartitionList, error) {
 		if err := cmp.Or(
-			recantpb.CheckRequired("the prefix", req.Prefix, recantpb.MaxKeyBytes), c.checkReach(req.Prefix), checkReason(req.Reason),
+			recantpb.CheckRequired("the prefix", req.Prefix, recantpb.MaxKeyBytes), c.checkUnlimited("adding a partition"), checkReason(req.Reason),
 			require(!recantpb.IsSystemKey(req.Prefix), "the system's keys cannot be partitioned"),
 			require(!strings.Contains(req.Prefix, "}"), `the prefix must end before the braced part, as "policy/" does for "policy/{c42}/7"`),
 			s.checkCanPartition(req.Prefix),

@@ -2,8 +2,8 @@ package service
 
 import (
 	"context"
-	"strings"
 
+	"github.com/harbor-mutual/recant/internal/conflict/resolve"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -14,7 +14,7 @@ type order struct{ rollback, job string }
 // orderBehind reports false for a change whose reason is its own.
 func orderBehind(change *recantpb.Change) (order, bool) {
 	if change.Op == recantpb.Op_OP_RESOLVE {
-		return order{change.Rollback, change.Run}, strings.HasPrefix(change.Run, "rs-")
+		return order{change.Rollback, change.Run}, resolve.IsResolutionID(change.Run)
 	}
 	return order{rollback: change.Rollback}, change.Op == recantpb.Op_OP_REVERT
 }

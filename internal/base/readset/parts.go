@@ -1,6 +1,7 @@
 package readset
 
 import (
+	"math"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -16,7 +17,7 @@ func CheckPuts(writes ...*recantpb.Write) error {
 	read := extents{}
 	for _, w := range writes {
 		if replaces(w) {
-			read[w.Key] = unread
+			read[w.Key] = extent{}
 		}
 	}
 	for _, w := range writes {
@@ -30,7 +31,7 @@ func CheckPuts(writes ...*recantpb.Write) error {
 		}
 	}
 	for _, w := range writes {
-		if read[w.GetKey()] == readInPart {
+		if e := read[w.GetKey()]; e.part > e.whole {
 			return recantpb.Errorf(recantpb.Code_CODE_INVALID,
 				"only a part of %.100q was read, so a put would drop the rest; patch it, or read it whole and send that read set too", w.Key)
 		}
@@ -40,37 +41,36 @@ func CheckPuts(writes ...*recantpb.Write) error {
 
 func replaces(w *recantpb.Write) bool { return w.GetOp() == recantpb.Op_OP_PUT && w.IfVersion != 0 }
 
-type extent int
+// extent has the newest versions of a record that were read in part, and whole. A scan does not say which it showed,
+// so any whole read makes up for a scan's part, and a whole scan for any part.
+type extent struct{ part, whole uint64 }
 
-const (
-	unread extent = iota
-	readInPart
-	readWhole
-)
-
-// extents has the most that was read of some keys.
 type extents map[string]extent
 
 func (e extents) note(set Set) {
-	raise := func(key, markedAs string) {
-		if set.InPart[markedAs] {
-			e[key] = max(e[key], readInPart)
-		} else {
-			e[key] = readWhole
+	raise := func(key, markedAs string, to extent) {
+		read := e[key]
+		switch set.Shown[markedAs] {
+		case Whole:
+			read.whole = max(read.whole, to.whole)
+		case SomeFields:
+			read.part = max(read.part, to.part)
+		case NoValue:
 		}
+		e[key] = read
 	}
 	for _, ref := range set.Refs {
 		if _, wanted := e[ref.GetKey()]; wanted {
-			raise(ref.GetKey(), ref.GetKey())
+			raise(ref.GetKey(), ref.GetKey(), extent{ref.GetVersion(), ref.GetVersion()})
 		}
 	}
-	if set.Scan == nil {
+	if set.Scan == nil || set.Scan.Field != "" { // a lookup does not say which records it showed
 		return
 	}
 	scan := change.ScanOf(set.Scan)
 	for key := range e {
 		if scan.Place(key) == 0 {
-			raise(key, scan.Prefix)
+			raise(key, scan.Prefix, extent{1, math.MaxUint64})
 		}
 	}
 }

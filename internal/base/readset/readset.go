@@ -33,7 +33,7 @@ const maxRefs = recantpb.MaxReads + 1
 
 var (
 	encoding     = base64.RawURLEncoding.Strict()
-	maxTextBytes = encoding.EncodedLen(headerBytes + maxRefs*(protowire.SizeBytes(recantpb.MaxKeyBytes)+1+protowire.SizeFixed64()))
+	maxTextBytes = encoding.EncodedLen(headerBytes + maxRefs*(protowire.SizeBytes(recantpb.MaxKeyBytes)+int(NoValue)+protowire.SizeFixed64()))
 
 	errDamaged = recantpb.Invalidf("a read set is damaged; send the read_set of a reply back unchanged")
 	errTooMany = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
@@ -41,7 +41,7 @@ var (
 )
 
 // OfRecords returns the set for some records. A key that has never existed adds nothing to it, nor
-// does one that could not be read. A record that came with only some fields is marked as a part.
+// does one that could not be read. A record that came with only some fields, or none, is marked so.
 func OfRecords(records []*recantpb.Record) string {
 	var seen map[ref]bool // only where repeats could make the difference
 	if len(records) > maxRefs {
@@ -58,9 +58,30 @@ func OfRecords(records []*recantpb.Record) string {
 				return finish(begin(kindTooMany))
 			}
 		}
-		b = protowire.AppendFixed64(appendMarked(b, r.Key, r.Partial && len(r.Value) > 0), r.Version)
+		b = protowire.AppendFixed64(appendMarked(b, r.Key, shownOf(r)), r.Version)
 	}
 	return finish(b)
+}
+
+// Shown says how much of a record a read gave. The numbers are issued.
+type Shown int
+
+// The extents.
+const (
+	Whole Shown = iota
+	SomeFields
+	NoValue
+)
+
+func shownOf(r *recantpb.Record) Shown {
+	switch {
+	case !r.Partial:
+		return Whole
+	case len(r.Value) > 0:
+		return SomeFields
+	default:
+		return NoValue
+	}
 }
 
 // OfScan returns the set for a range of keys, or a lookup.
@@ -68,7 +89,11 @@ func OfScan(scan *recantpb.ScanRange) string { return OfPage(scan, false) }
 
 // OfPage is OfScan for records that may have come with only some fields.
 func OfPage(scan *recantpb.ScanRange, inPart bool) string {
-	b := appendMarked(begin(kindScan), scan.Prefix, inPart)
+	shown := Whole
+	if inPart {
+		shown = SomeFields
+	}
+	b := appendMarked(begin(kindScan), scan.Prefix, shown)
 	for _, text := range [...]string{scan.After, scan.Through} {
 		b = protowire.AppendString(b, text)
 	}
@@ -81,10 +106,11 @@ func OfPage(scan *recantpb.ScanRange, inPart bool) string {
 	return finish(b)
 }
 
-// appendMarked appends a key or a prefix. To mark it, it spells its length with one byte more than
+// appendMarked appends a key or a prefix. To mark it, it spells its length with that many bytes more than
 // that needs. Every release reads this as the same length, so a marked set is good with those that know no marks.
-func appendMarked(b []byte, text string, marked bool) []byte {
-	if b = protowire.AppendVarint(b, uint64(len(text))); marked {
+func appendMarked(b []byte, text string, shown Shown) []byte {
+	b = protowire.AppendVarint(b, uint64(len(text)))
+	for range shown {
 		b[len(b)-1] |= 0x80
 		b = append(b, 0)
 	}
@@ -102,8 +128,8 @@ func finish(b []byte) string {
 type Set struct {
 	Refs []*recantpb.Ref
 	Scan *recantpb.ScanRange
-	// InPart has the keys of those Refs, or the prefix of the Scan, whose records came with only some fields.
-	InPart map[string]bool
+	// Shown has the keys of those Refs, or the prefix of the Scan, whose records did not come whole.
+	Shown map[string]Shown
 }
 
 // Decode reverses OfRecords and OfScan. It checks only the form.
@@ -135,7 +161,7 @@ func Decode(text string) (Set, error) {
 	if f.failed || len(f.rest) > 0 {
 		return Set{}, errDamaged
 	}
-	set.InPart = f.marks
+	set.Shown = f.marks
 	return set, nil
 }
 
@@ -143,7 +169,7 @@ func Decode(text string) (Set, error) {
 type fields struct {
 	rest   []byte
 	failed bool
-	marks  map[string]bool // the texts that had one
+	marks  map[string]Shown // the texts that had one
 }
 
 func (f *fields) text() string {
@@ -156,11 +182,11 @@ func (f *fields) text() string {
 func (f *fields) marked() string {
 	before := len(f.rest)
 	text := f.text()
-	if before-len(f.rest) > protowire.SizeBytes(len(text)) {
+	if spare := before - len(f.rest) - protowire.SizeBytes(len(text)); spare > 0 {
 		if f.marks == nil {
-			f.marks = map[string]bool{}
+			f.marks = map[string]Shown{}
 		}
-		f.marks[text] = true
+		f.marks[text] = Shown(spare)
 	}
 	return text
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -185,6 +186,9 @@ func newResolution(by records.Author, req *recantpb.CreateResolutionRequest) (j 
 	}
 	return j, nil
 }
+
+// IsResolutionID reports whether a change's run has the form of a job's ID.
+var IsResolutionID = regexp.MustCompile(`^rs-[0-9a-z]{12}$`).MatchString
 
 // resolutionID takes an actor only to find a job of release 0.1.0, which had that in the ID.
 func resolutionID(rollback, subject, actor, idempotencyKey string) string {

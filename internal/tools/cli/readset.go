@@ -32,7 +32,7 @@ func (s *scanned) add(page string) {
 	switch set, _ := readset.Decode(page); {
 	case set.Scan == nil: // the page failed, or its node is not yet upgraded
 	case s.whole == nil:
-		s.whole, s.inPart = set.Scan, set.InPart != nil
+		s.whole, s.inPart = set.Scan, set.Shown != nil
 	default:
 		s.whole.To, s.whole.Through = set.Scan.To, set.Scan.Through
 	}

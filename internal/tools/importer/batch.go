@@ -50,6 +50,9 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 			_, row.Err = row.checked(o.grant)
 		}
 	}
+	if o.DryRun {
+		checkItems(ctx, c, pick(batch, (*Outcome).pending))
+	}
 	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
 	looked := pick(batch, func(row *Outcome) bool {
 		return row.pending() && (row.Source != 0 || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))

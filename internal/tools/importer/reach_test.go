@@ -28,3 +28,13 @@ func TestARowThatTheTokenForbidsStopsTheWholeFile(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatANodeWouldRefuseStopsTheWholeFile(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	for _, refused := range []string{`"together":"t","idempotency_key":"k"`, `"resolves":"rb-none"`, `"reads":[{"key":"b","version":"7fffffffffff000a"}]`} {
+		got, _ := load(t, c, rowA+`{"op":"put","key":"ab","value":1,`+refused+`}`, intake.Options{}, importer.Options{})
+		if _, err := c.Get(t.Context(), "a"); got != "invalid" || client.CodeOf(err) != client.CodeNotFound {
+			t.Fatalf("with %s, the rows were %q, and a read of the first got %v", refused, got, err)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -31,10 +32,11 @@ func TestOverGRPCAllKeysAreGrantedOnlyIfThatIsMeant(t *testing.T) {
 
 func TestALimitedTokenGetsNoReasonOfAWiderOrder(t *testing.T) {
 	c := start(t)
-	for _, key := range []string{"in/wide", "in/narrow", "in/kept", "out/1"} {
+	for _, key := range []string{"in/wide", "in/narrow", "in/kept", "in/mended", "out/1"} {
 		c.actingFor("job").set(c.name(key), 1)
 	}
 	c.set(c.name("in/kept"), 2)
+	c.set(c.name("in/mended"), 2)
 	admin := c.site.cluster.Dial()
 	var id string
 	for _, undo := range [][2]string{{"in/narrow", "narrow"}, {"", "wide"}} {
@@ -47,6 +49,17 @@ func TestALimitedTokenGetsNoReasonOfAWiderOrder(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+	err := admin.Edit(t.Context(), func(e *client.Editor) error {
+		e.Resolves, e.Run, e.Reason = id, "rs-2027", "own"
+		_, err := e.Get(c.name("in/mended"))
+		if err == nil {
+			_, err = e.Put(c.name("in/mended"), []byte("3"))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 	job, err := admin.Service().CreateResolution(t.Context(), &recantpb.CreateResolutionRequest{Id: id, Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP, Reason: "bulk"})
 	for err == nil && job.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
@@ -74,7 +87,7 @@ func TestALimitedTokenGetsNoReasonOfAWiderOrder(t *testing.T) {
 	}
 	limited := c.granted(object{"subject": c.name("partner"), "roles": []string{"auditor"}, "prefixes": []string{c.name("in/")}})
 	for _, path := range []string{"/v1/audit", "/v1/audit/feed"} {
-		same(t, "all the reasons", reasons(c, path), []string{"narrow", "wide", "bulk"})
-		same(t, "the reasons that a limited token gets", reasons(limited, path), []string{"narrow"})
+		same(t, "all the reasons", reasons(c, path), []string{"narrow", "wide", "own", "bulk"})
+		same(t, "the reasons that a limited token gets", reasons(limited, path), []string{"narrow", "own"})
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/verify/lookups"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -115,7 +116,7 @@ func (a *agency) compare(via *machine, l *recantpb.ScanRange, asOf uint64, limit
 	if err != nil {
 		return nil, err
 	}
-	want := foundIn(scanned, l)
+	want := lookups.Found(scanned, &recantpb.ScanRange{Field: "terms.rate", Equals: l.Equals, From: l.From, To: l.To})
 	if a.compared.Add(1); !slices.EqualFunc(found, want, func(x, y *recantpb.Record) bool {
 		return x.Version == y.Version && x.Key+string(x.Value) == y.Key+string(y.Value)
 	}) {

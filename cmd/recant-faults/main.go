@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -38,5 +39,12 @@ func addMixFlags(cmd *cobra.Command, mix *workload.Mix) {
 	f := cmd.Flags()
 	f.IntVar(&mix.StoryKeys, "rollback-keys", mix.StoryKeys, "records that each bad job works on; more make rollbacks longer")
 	f.IntVar(&mix.Jobs, "jobs", mix.Jobs, "batch jobs, at about 1,000 changes a second each")
+	f.BoolFunc("transactions", "also send transactions, lookups and writes with resolves", func(value string) error {
+		wanted, err := strconv.ParseBool(value)
+		if wanted {
+			*mix = mix.WithTransactions()
+		}
+		return err
+	})
 	f.IntVar(&mix.Flood, "flood", 0, "batches to keep in flight besides, for 2 s in about every 6, so that some are refused")
 }

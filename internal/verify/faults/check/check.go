@@ -49,6 +49,16 @@ func promises() []promise {
 		{"no-double-resolve", (*checker).noDoubleResolve, true},
 		{"faithful-resolves", (*checker).faithfulResolves, true},
 		{"resolution-fates", (*checker).resolutionFates, true},
+		{"atomic-transactions", (*checker).atomicTransactions, true},
+		{"checks-hold", (*checker).checksHold, true},
+		{"isolated-transactions", (*checker).isolatedTransactions, true},
+		{"whole-units", (*checker).wholeUnits, true},
+		{"settled-together", (*checker).settledTogether, true},
+		{"exact-lookups", (*checker).exactLookups, true},
+		{"honest-repairs", (*checker).honestRepairs, true},
+		{"lost-only-in-gaps", (*checker).lostOnlyInGaps, true},
+		{"torn-listed", (*checker).tornListed, true},
+		{"gaps-reviewed", (*checker).gapsReviewed, true},
 		{"recovers", (*checker).recovers, false},
 		{"minority-refuses", (*checker).minorityRefuses, false},
 		{"true-time", (*checker).trueTime, false},
@@ -101,6 +111,8 @@ func (r *Report) Err() error {
 type checker struct {
 	*history.History
 	*ledger
+	// told is the history as it was recorded, with the replies that a recovery may contradict.
+	told *history.History
 	// acks has the acknowledged writes in the order of their first acknowledgement.
 	acks   []ack
 	undos  []*undo
@@ -109,8 +121,9 @@ type checker struct {
 }
 
 // All runs every check.
-func All(h *history.History) *Report {
-	c := &checker{History: h, ledger: newLedger(h), acks: acksOf(h), report: new(Report)}
+func All(told *history.History) *Report {
+	h := withoutRisked(told)
+	c := &checker{History: h, told: told, ledger: newLedger(h), acks: acksOf(h), report: new(Report)}
 	c.undos = c.newUndos()
 	for _, p := range promises() {
 		c.result = &Result{Promise: p.name}

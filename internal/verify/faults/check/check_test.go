@@ -58,7 +58,7 @@ type spoiler struct {
 
 func TestWrongHistoriesFail(t *testing.T) {
 	tested := map[string]bool{}
-	for _, c := range slices.Concat(writeSpoilers(), querySpoilers(), rollbackSpoilers(), resolveSpoilers(), serviceSpoilers()) {
+	for _, c := range slices.Concat(writeSpoilers(), querySpoilers(), rollbackSpoilers(), resolveSpoilers(), transactionSpoilers(), gapSpoilers(), serviceSpoilers()) {
 		s := newScene()
 		c.spoil(s)
 		report := check.All(s.History)

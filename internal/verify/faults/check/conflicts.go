@@ -12,11 +12,17 @@ import (
 
 const (
 	edited  = pb.ConflictKind_CONFLICT_KIND_EDITED
+	linked  = pb.ConflictKind_CONFLICT_KIND_LINKED
 	derived = pb.ConflictKind_CONFLICT_KIND_DERIVED
 )
 
 func (u *undo) findOutcomes() {
-	u.edited, u.undone = map[string]bool{}, map[string]bool{}
+	u.edited, u.undone, u.linked = map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, list := range u.Conflicts {
+		for _, listed := range list.List {
+			u.linked[listed.Key] = listed.Kind == linked
+		}
+	}
 	for _, list := range u.Outcomes {
 		for _, k := range list.Keys {
 			if list.State == complete && k.Outcome == conflict {
@@ -29,12 +35,24 @@ func (u *undo) findOutcomes() {
 	}
 }
 
-// findTainted needs no moment, since a change's taint depends only on earlier changes.
-func (u *undo) findTainted() {
-	u.tainted = maps.Clone(u.isTarget)
-	for queue := slices.Collect(maps.Keys(u.tainted)); len(queue) > 0; queue = queue[1:] {
+// findTainted needs no moment, since a change's taint depends only on earlier changes. It goes in history's order,
+// as what a lookup read depends on all the taint before it.
+func (u *undo) findTainted(isSource func(*entry) bool) {
+	u.tainted, u.taintedKeys = map[*entry]bool{}, map[string]bool{}
+	for _, e := range u.entries {
+		spoils := func(read *entry) bool { return !u.putsRight(e, read) }
+		if !u.tainted[e] && (isSource(e) || len(u.tainted) > 0 && slices.ContainsFunc(u.lookedUp(e.Scans), spoils)) {
+			u.taint(e)
+		}
+	}
+}
+
+func (u *undo) taint(e *entry) {
+	u.tainted[e] = true
+	for queue := []*entry{e}; len(queue) > 0; queue = queue[1:] {
+		u.taintedKeys[queue[0].Key] = true
 		for _, heir := range queue[0].heirs {
-			if !u.tainted[heir] && !u.isOwnResolve(heir) {
+			if !u.tainted[heir] && !u.putsRight(heir, queue[0]) {
 				u.tainted[heir], queue = true, append(queue, heir)
 			}
 		}
@@ -42,6 +60,15 @@ func (u *undo) findTainted() {
 }
 
 func (u *undo) isOwnResolve(e *entry) bool { return e.Op == pb.Op_OP_RESOLVE && e.Rollback == u.id }
+
+// settles is false for a resolve that was itself built on a bad value.
+func (u *undo) settles(e *entry) bool { return u.isOwnResolve(e) && !u.tainted[e] }
+
+// readTainted reports whether a change read a version, and that is tainted.
+func (u *undo) readTainted(e *entry, read *pb.Ref) bool {
+	source := u.find(read.Key, read.Version)
+	return u.tainted[source] && (hasRef(e.read, read) || slices.Contains(u.lookedUp(e.Scans), source))
+}
 
 // drawn returns the versions that a resolve read, apart from the one that it replaced, oldest first.
 func (u *undo) drawn(e *entry) (sources []*entry) {
@@ -59,7 +86,7 @@ func (u *undo) trail(head *entry) (trail []*entry) {
 	for _, e := range u.line(head) {
 		trail = append(trail, e)
 		sources := u.drawn(e)
-		if i := slices.IndexFunc(sources, func(s *entry) bool { return u.tainted[s] }); i >= 0 && !u.isTarget[e] && !u.isOwnResolve(e) {
+		if i := slices.IndexFunc(sources, func(s *entry) bool { return u.tainted[s] }); i >= 0 && !u.isTarget[e] && !u.settles(e) {
 			return append(trail, u.trail(sources[i])...)
 		}
 	}
@@ -106,7 +133,7 @@ func (u *undo) standing(head *entry) (s standing) {
 	resolved := false
 	for _, e := range slices.Backward(u.trail(head)) {
 		switch {
-		case u.isOwnResolve(e):
+		case u.settles(e):
 			s.onset, resolved = nil, true
 		case u.tainted[e] && s.onset == nil:
 			s.onset = e
@@ -118,6 +145,8 @@ func (u *undo) standing(head *entry) (s standing) {
 		}
 	}
 	switch {
+	case u.edited[head.Key] && u.linked[head.Key]:
+		s.kind = linked
 	case u.edited[head.Key]:
 		s.kind = edited
 	case s.firstTainted != nil, oldestTarget != nil && u.hasReturned(head, oldestTarget):
@@ -177,8 +206,9 @@ func (c *checker) compareConflicts(u *undo, list history.Conflicts) {
 		rightState := got.State == pb.ConflictState_CONFLICT_STATE_OPEN && want.mayBeOpen ||
 			got.State == pb.ConflictState_CONFLICT_STATE_RESOLVED && !want.mustBeOpen
 		rightCause := want.kind != derived || want.firstTainted == nil && got.Because == nil ||
-			got.Because != nil && want.firstTainted != nil && hasRef(want.firstTainted.read, got.Because) && u.tainted[c.find(got.Because.Key, got.Because.Version)]
-		if !c.holds(expected && got.Kind == want.kind && rightState && rightCause) {
+			got.Because != nil && want.firstTainted != nil && u.readTainted(want.firstTainted, got.Because)
+		rightKind := got.Kind == want.kind && (got.Kind != edited || u.couldBe(got.Key, conflict, complete)) && (got.Kind != linked || u.couldBeLinked(got.Key, complete))
+		if !c.holds(expected && rightKind && rightState && rightCause) {
 			c.failf("rollback %s as of %v (%v) lists {%v}; it should be %v, open: %t, with the first tainted flagged change %v",
 				u.id, version(asOf), list.Call, got, want.kind, want.mayBeOpen, want.firstTainted)
 		}

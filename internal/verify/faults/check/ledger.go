@@ -15,13 +15,18 @@ import (
 type entry struct {
 	*pb.Change
 	row history.Row
-	// write is the request that made it. A revert or a resolve has none.
+	// commit is when it took effect, and members has its transaction's changes, or only itself.
+	commit  uint64
+	members []*entry
+	// write is the request that made it. A revert has none, nor has a resolve that is no repair.
 	write *history.Write
 	// read has its Reads, and the versions that its scans read.
 	read []*pb.Ref
 	// heirs are the changes that are tainted if this one is.
 	heirs []*entry
 }
+
+func (e *entry) ref() *pb.Ref { return &pb.Ref{Key: e.Key, Version: e.Version} }
 
 // ledger indexes the last audit. Each list is in history's order.
 type ledger struct {
@@ -38,10 +43,12 @@ func newLedger(h *history.History) *ledger {
 		byRollback: map[string][]*entry{}, byReason: map[string][]*entry{}, naming: map[string][]*entry{},
 	}
 	for _, change := range h.Ledger {
-		l.entries = append(l.entries, &entry{Change: change, row: history.ChangeRow(change)})
+		l.entries = append(l.entries, &entry{Change: change, row: history.ChangeRow(change), commit: history.CommitTime(change.Txn, change.Version)})
 	}
 	slices.SortFunc(l.entries, inHistoryOrder)
+	byTxn := map[string][]*entry{}
 	for _, e := range l.entries {
+		byTxn[e.Txn] = append(byTxn[e.Txn], e)
 		l.byKey[e.Key] = append(l.byKey[e.Key], e)
 		l.byActor[e.Actor] = append(l.byActor[e.Actor], e)
 		l.byRun[e.Run] = append(l.byRun[e.Run], e)
@@ -61,7 +68,10 @@ func newLedger(h *history.History) *ledger {
 		}
 	}
 	for _, e := range l.entries {
-		e.read = slices.Concat(e.Reads, l.scannedBy(e))
+		if e.members = byTxn[e.Txn]; e.Txn == "" {
+			e.members = []*entry{e}
+		}
+		e.read = slices.Concat(e.Reads, l.scanned(e.Scans))
 		sources := e.read
 		if e.Op == pb.Op_OP_REVERT {
 			sources = []*pb.Ref{{Key: e.Key, Version: e.Restores}}
@@ -75,9 +85,18 @@ func newLedger(h *history.History) *ledger {
 	return l
 }
 
-// scannedBy returns, for each key in each of a change's scans, the version that was current at the scan's time.
-func (l *ledger) scannedBy(e *entry) (read []*pb.Ref) {
-	for _, scan := range e.Scans {
+func (l *ledger) keysUnder(prefix string) []string {
+	first, _ := slices.BinarySearch(l.keys, prefix)
+	keys := l.keys[first:]
+	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i], prefix) })]
+}
+
+// scanned returns, for each key in each scan, the version that was current at the scan's time.
+func (l *ledger) scanned(scans []*pb.ScanRange) (read []*pb.Ref) {
+	for _, scan := range scans {
+		if scan.Field != "" { // what a lookup reads depends on the rollback
+			continue
+		}
 		first, _ := slices.BinarySearch(l.keys, max(scan.Prefix, scan.After))
 		for _, key := range l.keys[first:] {
 			if !strings.HasPrefix(key, scan.Prefix) || scan.Through != "" && key > scan.Through {
@@ -91,22 +110,35 @@ func (l *ledger) scannedBy(e *entry) (read []*pb.Ref) {
 	return read
 }
 
-func inHistoryOrder(a, b *entry) int { return compareRows(a.row, b.row) }
-
-func compareRows(a, b history.Row) int {
-	return cmp.Or(cmp.Compare(a.Version, b.Version), strings.Compare(a.Key, b.Key))
+func inHistoryOrder(a, b *entry) int {
+	return cmp.Or(cmp.Compare(a.commit, b.commit), strings.Compare(a.Txn, b.Txn), cmp.Compare(a.Version, b.Version), strings.Compare(a.Key, b.Key))
 }
 
-// above returns the entries after a version.
+// shown returns the change that a row stands for, or one in its place if the ledger has none.
+func (l *ledger) shown(row history.Row) *entry {
+	if e := l.find(row.Key, row.Version); e != nil {
+		return e
+	}
+	return &entry{Change: &pb.Change{Key: row.Key, Version: row.Version}, commit: row.Version}
+}
+
+func (l *ledger) compareRows(a, b history.Row) int { return inHistoryOrder(l.shown(a), l.shown(b)) }
+
+// above returns the entries that took effect after a moment.
 func above(entries []*entry, v uint64) []*entry {
-	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].Version > v }):]
+	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].commit > v }):]
+}
+
+// upTo returns a key's changes at or below asOf.
+func (l *ledger) upTo(key string, asOf uint64) []*entry {
+	entries := l.byKey[key]
+	return entries[:len(entries)-len(above(entries, asOf))]
 }
 
 // at returns a key's newest change at or below asOf, or nil.
 func (l *ledger) at(key string, asOf uint64) *entry {
-	entries := l.byKey[key]
-	if n := len(entries) - len(above(entries, asOf)); n > 0 {
-		return entries[n-1]
+	if entries := l.upTo(key, asOf); len(entries) > 0 {
+		return entries[len(entries)-1]
 	}
 	return nil
 }
@@ -165,7 +197,7 @@ func (l *ledger) matching(f filter, after uint64) func(yield func(*entry) bool) 
 	}
 	return func(yield func(*entry) bool) {
 		for _, e := range above(candidates, after) {
-			if f.to != 0 && e.Version >= f.to {
+			if f.to != 0 && e.commit >= f.to {
 				return
 			}
 			matches := (len(f.actors) == 0 || slices.Contains(f.actors, e.Actor)) && strings.HasPrefix(e.Key, f.prefix) &&
@@ -180,8 +212,9 @@ func (l *ledger) matching(f filter, after uint64) func(yield func(*entry) bool) 
 // ack is the first acknowledgement of a write.
 type ack struct {
 	history.Attempt
-	write *history.Write
-	// highest is the index of the ack with the highest version, up to and including this one.
+	write  *history.Write
+	commit uint64
+	// highest is the index of the ack with the highest commit time, up to and including this one.
 	highest int
 }
 
@@ -197,7 +230,7 @@ func firstAck(w *history.Write) (history.Attempt, bool) {
 func acksOf(h *history.History) (acks []ack) {
 	for _, w := range h.Writes {
 		if a, ok := firstAck(w); ok {
-			acks = append(acks, ack{Attempt: a, write: w})
+			acks = append(acks, ack{Attempt: a, write: w, commit: history.CommitTime(a.Txn, a.Version)})
 		}
 	}
 	slices.SortFunc(acks, func(a, b ack) int { return cmp.Compare(a.End.Seq, b.End.Seq) })
@@ -208,7 +241,7 @@ func acksOf(h *history.History) (acks []ack) {
 func markHighest(acks []ack) {
 	highest := 0
 	for i := range acks {
-		if acks[i].Version > acks[highest].Version {
+		if acks[i].commit > acks[highest].commit {
 			highest = i
 		}
 		acks[i].highest = highest

@@ -118,7 +118,11 @@ func firstMisfit(model porcupine.Model, ops []porcupine.Operation) string {
 func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int64, s step)) {
 	req := w.Request
 	meets := func(r register) bool { return len(refusals(req, r)) == 0 }
-	refusedWith := func(r register, code pb.Code) bool { return slices.Contains(refusals(req, r), code) }
+	refusedWith := func(r register, code pb.Code) bool {
+		codes := refusals(req, r)
+		// A transaction calls a missing record a mismatch.
+		return slices.Contains(codes, code) || w.Txn != nil && code == pb.Code_CODE_VERSION_MISMATCH && slices.Contains(codes, pb.Code_CODE_NOT_FOUND)
+	}
 	if u := w.Update; u != nil {
 		meets = func(r register) bool { return bytes.Equal(c.value(req.Key, r.version), u.Given) }
 		// One that was outrun until it gave up says nothing of the key.
@@ -151,6 +155,12 @@ func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int
 		if !refused {
 			continue
 		}
+		if w.Txn != nil && a.Err.Key != req.Key {
+			if w == w.Txn.Writes[0] {
+				addFailedCheck(w.Txn, a, begin, add)
+			}
+			continue
+		}
 		add(req.Key, begin, a.End.Seq, step{
 			func(r register) (bool, register) {
 				// Once the write has been applied, a repeat must get that result instead.
@@ -159,6 +169,19 @@ func (c *checker) addWrite(w *history.Write, add func(key string, begin, end int
 			func() string { return fmt.Sprintf("the refusal of %s (%v: %v)", req.Reason, a.Call, a.Err) },
 		})
 	}
+}
+
+// addFailedCheck is for a transaction's refusal, which must name a key that it writes, or one whose check failed.
+func addFailedCheck(t *history.Transaction, a history.Attempt, begin int64, add func(key string, begin, end int64, s step)) {
+	if slices.ContainsFunc(t.Writes, func(w *history.Write) bool { return w.Request.Key == a.Err.Key }) {
+		return
+	}
+	add(a.Err.Key, begin, a.End.Seq, step{
+		func(r register) (bool, register) {
+			return slices.ContainsFunc(t.Checks, func(check *pb.Ref) bool { return check.Key == a.Err.Key && !passes(check, r) }), r
+		},
+		func() string { return fmt.Sprintf("the refusal of the checks %v (%v: %v)", t.Checks, a.Call, a.Err) },
+	})
 }
 
 // refusals returns the codes with which a write may be refused in a state. With none, it must be applied.

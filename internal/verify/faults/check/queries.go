@@ -15,12 +15,12 @@ import (
 func (c *checker) causalOrder() {
 	for _, e := range c.entries {
 		for _, read := range e.Reads {
-			if !c.holds(read.Version < e.Version && c.find(read.Key, read.Version) != nil) {
+			if !c.holds(read.Version < e.commit && (c.find(read.Key, read.Version) != nil || c.lost(read))) {
 				c.failf("%s at %v read %s at %v, which does not come before it", e.Key, version(e.Version), read.Key, version(read.Version))
 			}
 		}
 		for _, scan := range e.Scans {
-			if !c.holds(scan.AsOf < e.Version) {
+			if !c.holds(scan.AsOf < e.commit) {
 				c.failf("%s at %v declared a scan as of %v, which does not come before it", e.Key, version(e.Version), version(scan.AsOf))
 			}
 		}
@@ -36,7 +36,7 @@ func (c *checker) causalOrder() {
 		for _, a := range e.write.Attempts {
 			after = min(after, a.After)
 		}
-		if !c.holds(e.Version > after) {
+		if !c.holds(e.commit > after) {
 			c.failf("%s got %v, but followed the token %v (%v)", e.Key, version(e.Version), version(after), e.write.Attempts[0].Call)
 		}
 	}
@@ -57,12 +57,12 @@ func (c *checker) causalOrder() {
 		c.showsCauses(s)
 	}
 	for _, a := range c.Audits {
-		if !c.holds(strictlySorted(a.Rows, compareRows)) {
+		if !c.holds(strictlySorted(a.Rows, c.compareRows)) {
 			c.failf("the audit {%v} (%v) is out of order", a.Query, a.Call)
 		}
 	}
 	inOrder := func(a, b *pb.Change) int {
-		return compareRows(history.Row{Key: a.Key, Version: a.Version}, history.Row{Key: b.Key, Version: b.Version})
+		return c.compareRows(history.Row{Key: a.Key, Version: a.Version}, history.Row{Key: b.Key, Version: b.Version})
 	}
 	if !c.holds(strictlySorted(c.Ledger, inOrder)) {
 		c.failf("the ledger is out of order")
@@ -89,7 +89,7 @@ func (c *checker) showsCauses(s *history.Snapshot) {
 			continue
 		}
 		for _, read := range e.read {
-			if v, ok := shown[read.Key]; ok && !c.holds(v >= read.Version) {
+			if v, ok := shown[read.Key]; ok && !c.holds(v >= read.Version || c.lost(read)) {
 				c.failf("a snapshot (%v) shows %s at %v without its cause, %s at %v", s.Call, e.Key, version(e.Version), read.Key, version(read.Version))
 			}
 		}
@@ -103,9 +103,9 @@ func (c *checker) readsAgree() {
 		if g.Door == "http" || len(g.Rows) < 2 {
 			continue
 		}
-		newest := slices.MaxFunc(g.Rows, compareRows)
+		newest := c.shown(slices.MaxFunc(g.Rows, c.compareRows))
 		for _, row := range g.Rows {
-			if then := c.at(row.Key, newest.Version); !c.holds(then == nil || then.Version == row.Version) {
+			if then := c.at(row.Key, newest.commit); !c.holds(then == nil || then.Version == row.Version) {
 				c.failf("a read (%v) shows %s at %v beside %s at %v, which %v had replaced",
 					g.Call, newest.Key, version(newest.Version), row.Key, version(row.Version), version(then.Version))
 			}
@@ -116,7 +116,7 @@ func (c *checker) readsAgree() {
 // exactSnapshots: a snapshot or a scan of the present is the ledger at its as_of, on every page.
 func (c *checker) exactSnapshots() {
 	for _, s := range c.Snapshots {
-		if s.Asked == 0 {
+		if s.Asked == 0 && s.Lookup == nil {
 			c.compareSnapshot(s, s.AsOf[0])
 		}
 	}
@@ -125,7 +125,7 @@ func (c *checker) exactSnapshots() {
 // pastNeverChanges: every answer about a past moment is what the ledger says of it in the end.
 func (c *checker) pastNeverChanges() {
 	for _, s := range c.Snapshots {
-		if s.Asked != 0 {
+		if s.Asked != 0 && s.Lookup == nil {
 			c.compareSnapshot(s, s.Asked)
 		}
 	}
@@ -178,7 +178,7 @@ func auditFilter(q *pb.AuditRequest) filter {
 func (c *checker) compareAudit(a *history.Audit, upTo uint64) {
 	var want []history.Row
 	for e := range c.matching(auditFilter(a.Query), 0) {
-		if e.Version > upTo || a.Partial && len(want) == len(a.Rows) {
+		if e.commit > upTo || a.Partial && len(want) == len(a.Rows) {
 			break
 		}
 		want = append(want, e.row)
@@ -213,7 +213,7 @@ func (c *checker) freshCuts() {
 		if !c.holds(cut >= p.After) {
 			c.failf("%s (%v) is as of %v, before its token %v", what, p.Call, version(cut), version(p.After))
 		}
-		if f.to = highestBefore(c.acks, p.Begin).Version + 1; f.to <= cut {
+		if f.to = highestBefore(c.acks, p.Begin).commit + 1; f.to <= cut {
 			return
 		}
 		for e := range c.matching(f, cut) {
@@ -237,7 +237,7 @@ func (c *checker) freshCuts() {
 		}
 	}
 	for _, u := range c.undos {
-		if a := highestBefore(c.acks, u.Asked); !c.holds(u.cut >= a.Version) {
+		if a := highestBefore(c.acks, u.Asked); !c.holds(u.cut >= a.commit) {
 			c.failf("rollback %s has the cut %v, below %v, acknowledged before it was asked for", u.id, version(u.cut), version(a.Version))
 		}
 		for _, list := range u.Conflicts {

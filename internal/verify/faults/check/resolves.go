@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 )
 
 const (
+	keep    = pb.ResolveAction_RESOLVE_ACTION_KEEP
 	restore = pb.ResolveAction_RESOLVE_ACTION_RESTORE
 	merge   = pb.ResolveAction_RESOLVE_ACTION_MERGE
 )
@@ -25,6 +27,11 @@ type resolve struct {
 	mayReplace uint64
 	// begin and end bound when it took effect.
 	begin, end int64
+	// leads is set for one resolve of each transaction: that of the key which was asked for, if one was.
+	leads, alone bool
+	// others is the action for linked conflicts, and reviewed the as_of.
+	others   pb.ResolveAction
+	reviewed uint64
 }
 
 // resolves returns the changes that the rollback's requests made.
@@ -38,9 +45,14 @@ func (u *undo) resolves() (all []resolve) {
 		if j := slices.IndexFunc(r.Attempts, func(a history.Attempt) bool { return a.Err == nil }); j >= 0 {
 			end = r.Attempts[j].End.Seq
 		}
-		for _, e := range u.byReason[r.Request.Reason] {
-			if e.Key == r.Request.Key {
-				all = append(all, resolve{e, r.Request.Action, r.Request.Value, r.Request.IfVersion, r.Attempts[i].Begin.Seq, end})
+		req, others := r.Request, cmp.Or(r.Request.Others, r.Request.Action)
+		for _, e := range u.byReason[req.Reason] {
+			made := resolve{e, req.Action, req.Value, req.IfVersion, r.Attempts[i].Begin.Seq, end, e.Key == req.Key, req.Alone, others, req.AsOf}
+			if !made.leads {
+				made.action, made.mayReplace = others, u.record(e.Key, req.AsOf).Version
+			}
+			if slices.Contains(keysOf(e.members), req.Key) {
+				all = append(all, made)
 			}
 		}
 	}
@@ -52,8 +64,9 @@ func (u *undo) resolves() (all []resolve) {
 		if job.Ended.Seq != 0 {
 			end = job.Ended.Seq
 		}
+		action, asOf := job.Request.Action, job.Statuses[0].AsOf
 		for _, e := range u.byRun[job.Statuses[0].Id] {
-			all = append(all, resolve{e, job.Request.Action, nil, u.record(e.Key, job.Statuses[0].AsOf).Version, job.Asked.Seq, end})
+			all = append(all, resolve{e, action, nil, u.record(e.Key, asOf).Version, job.Asked.Seq, end, e == e.members[0], false, action, asOf})
 		}
 	}
 	return all
@@ -88,7 +101,7 @@ func (c *checker) faithfulResolves() {
 		}
 	}
 	for _, e := range c.entries {
-		if e.Op == pb.Op_OP_RESOLVE && !c.holds(asked[e]) {
+		if e.Op == pb.Op_OP_RESOLVE && e.write == nil && !c.holds(asked[e]) {
 			c.failf("nobody asked for the resolve {%v}, or it was refused", e.Change)
 		}
 	}
@@ -96,8 +109,11 @@ func (c *checker) faithfulResolves() {
 
 func (u *undo) hasRightValue(r resolve) bool {
 	head := u.find(r.Key, r.Prev)
+	if r.action == merge && u.revertsWhole(head) {
+		r.action = restore
+	}
 	switch r.action {
-	case pb.ResolveAction_RESOLVE_ACTION_KEEP:
+	case keep:
 		return bytes.Equal(r.Value, u.value(r.Key, r.Prev))
 	case restore:
 		s := u.standing(head)
@@ -211,17 +227,18 @@ func (u *undo) drewOnLine(e *entry, line []*entry) bool {
 func (c *checker) checkReplies(u *undo, r *history.Resolve) {
 	req, head := r.Request, c.find(r.Request.Key, r.Request.IfVersion)
 	s, acked, refused := u.standing(head), false, false
+	moved, obstructed := u.linksRefuse(req)
 	for _, a := range r.Attempts {
 		var right bool
 		switch a.Err.GetCode() {
 		case pb.Code_CODE_VERSION_MISMATCH:
 			// The request's own change is no cause: a repeat must get the first result.
 			later := above(c.byKey[req.Key], req.IfVersion)
-			right = !acked && len(later) > 0 && later[0].Reason != req.Reason
+			right = !acked && (moved || len(later) > 0 && later[0].Reason != req.Reason)
 		case pb.Code_CODE_NOT_FOUND:
 			right = !acked && s.kind == 0
 		case pb.Code_CODE_INVALID:
-			right = !acked && (!s.mustBeOpen || req.Action == merge && u.merged(head) == nil)
+			right = !acked && (!s.mustBeOpen || obstructed || req.Action == merge && !u.mergeable(head))
 		default:
 			e := c.find(req.Key, a.Version)
 			right, acked = a.Err != nil || e != nil && e.Reason == req.Reason, acked || a.Err == nil
@@ -232,6 +249,24 @@ func (c *checker) checkReplies(u *undo, r *history.Resolve) {
 			c.failf("the resolve {%v} (%v) got %v, %v; the conflict was %v, open: %t", req, a.Call, version(a.Version), a.Err, s.kind, s.mayBeOpen)
 		}
 	}
+}
+
+// linksRefuse reports whether a linked key may have made a resolve a mismatch, and whether it may have made it invalid.
+func (u *undo) linksRefuse(req *pb.ResolveRequest) (moved, obstructed bool) {
+	action := cmp.Or(req.Others, req.Action)
+	set := u.linkedTo(req.Key, action, cmp.Or(req.AsOf, req.IfVersion))
+	if req.Alone || len(u.byReason[req.Reason]) > 0 {
+		return false, false
+	}
+	if req.Others == merge { // beside a value, it must reach them all
+		all := u.linkedTo(req.Key, keep, req.AsOf)
+		all.torn = set.torn || len(set.keys) < len(all.keys)
+		set = all
+	}
+	moved = set.vague || u.changedAfter(slices.DeleteFunc(set.around, func(key string) bool { return key == req.Key }), req.AsOf)
+	return moved, action != keep && (moved || set.torn || slices.ContainsFunc(set.keys, func(key string) bool {
+		return action == merge && key != req.Key && !u.mergeable(u.at(key, req.AsOf))
+	}))
 }
 
 // resolutionFates: one request makes one job, which ends. Each conflict that was open at its as_of and
@@ -265,23 +300,29 @@ func (c *checker) checkFates(u *undo, job *history.Resolution, last *pb.Resoluti
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(conflicts)), slices.Collect(maps.Keys(job.Skipped))) {
 		keys[key] = true
 	}
+	inFilter := func(key string) bool { return req.Filter.GetKind() == 0 || req.Filter.GetKind() == conflicts[key].kind }
 	var least, most uint64
 	tally := map[pb.SkipReason]uint64{}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		s, skip := conflicts[key], job.Skipped[key]
-		passes := req.Filter.GetKind() == 0 || req.Filter.GetKind() == s.kind
-		if tally[skip]++; passes && s.mayBeOpen {
-			if most++; s.mustBeOpen {
+		set, passes := u.linkedTo(key, req.Action, last.AsOf), inFilter(key)
+		comesAlong := skip == 0 && u.untouched(c.at(key, last.AsOf)) && (set.vague || slices.ContainsFunc(set.keys, inFilter))
+		right := (passes || comesAlong) && s.mayBeOpen
+		if tally[skip]++; right {
+			if most++; passes && s.mustBeOpen {
 				least++
 			}
 		}
-		right := passes && s.mayBeOpen
+		some := func(is func(key string) bool) bool { return set.vague || slices.ContainsFunc(set.keys, is) }
 		switch {
 		case skip == pb.SkipReason_SKIP_REASON_CHANGED:
-			right = right && !resolved[key] && len(above(c.byKey[key], last.AsOf)) > 0
+			right = right && !resolved[key] && (set.vague || c.changedAfter(set.keys, last.AsOf))
 		case skip == pb.SkipReason_SKIP_REASON_NOT_MERGEABLE:
-			right = right && !resolved[key] &&
-				(req.Action == merge && u.merged(c.at(key, last.AsOf)) == nil || req.Action == restore && s.overtaken != nil)
+			right = right && !resolved[key] && some(func(key string) bool {
+				return req.Action == merge && !u.mergeable(c.at(key, last.AsOf)) || req.Action == restore && conflicts[key].overtaken != nil
+			})
+		case skip == pb.SkipReason_SKIP_REASON_LINKED:
+			right = right && !resolved[key] && (set.torn || some(func(key string) bool { return !inFilter(key) && !u.untouched(c.at(key, last.AsOf)) }))
 		case !resolved[key]:
 			right = !passes || !s.mustBeOpen || last.State != complete
 		}
@@ -290,9 +331,10 @@ func (c *checker) checkFates(u *undo, job *history.Resolution, last *pb.Resoluti
 		}
 	}
 	n := last.GetCounts()
-	got := [...]uint64{n.GetChanged(), n.GetNotMergeable(), n.GetSkipped(), n.GetMatched()}
+	got := [...]uint64{n.GetChanged(), n.GetNotMergeable(), n.GetLinked(), n.GetSkipped(), n.GetMatched()}
 	want := [...]uint64{
-		tally[pb.SkipReason_SKIP_REASON_CHANGED], tally[pb.SkipReason_SKIP_REASON_NOT_MERGEABLE], uint64(len(job.Skipped)), n.GetResolved() + n.GetSkipped(),
+		tally[pb.SkipReason_SKIP_REASON_CHANGED], tally[pb.SkipReason_SKIP_REASON_NOT_MERGEABLE], tally[pb.SkipReason_SKIP_REASON_LINKED],
+		uint64(len(job.Skipped)), n.GetResolved() + n.GetSkipped(),
 	}
 	covered := n.GetMatched() <= most && (n.GetMatched() >= least || last.State == cancelled)
 	if !c.holds(got == want && covered && (req.DryRun || n.GetResolved() == uint64(len(resolved)))) {

@@ -35,8 +35,13 @@ type undo struct {
 	afterCut int
 	// edited and undone have the keys whose final outcome is conflict, and already_undone.
 	edited, undone map[string]bool
+	// linked has the edited keys that are listed as left for their units' sake.
+	linked map[string]bool
+	// units has each targeted key's.
+	units map[string]*keySet
 	// tainted has the targets and all that was built on them.
-	tainted map[*entry]bool
+	tainted     map[*entry]bool
+	taintedKeys map[string]bool
 }
 
 func (c *checker) newUndos() (undos []*undo) {
@@ -58,14 +63,17 @@ func (c *checker) newUndos() (undos []*undo) {
 		for e := range c.matching(filter{s.Actors, s.Keys, s.Prefix, s.Run, s.Rollback, s.From, s.To}, 0) {
 			switch {
 			case e.Op == pb.Op_OP_REVERT && s.Rollback == "", e.Op == pb.Op_OP_RESOLVE && s.Rollback != "":
-			case e.Version > u.cut:
+			case e.commit > u.cut:
 				u.afterCut++
-			default:
-				u.isTarget[e], u.targets[e.Key] = true, append(u.targets[e.Key], e)
+			case !u.isTarget[e]:
+				for _, e := range e.members {
+					u.isTarget[e], u.targets[e.Key] = true, append(u.targets[e.Key], e)
+				}
 			}
 		}
+		u.findUnits()
 		u.findOutcomes()
-		u.findTainted()
+		u.findTainted(func(e *entry) bool { return u.isTarget[e] })
 		undos = append(undos, u)
 	}
 	return undos
@@ -131,7 +139,7 @@ func (u *undo) decidedOn(key string, outcome pb.Outcome, state pb.RollbackState)
 	}
 	return slices.DeleteFunc(append([]*entry{u.at(key, from)}, above(u.byKey[key], from)...), func(head *entry) bool {
 		got, _ := u.judge(key, head)
-		return got != outcome || head == nil || head.Version > by
+		return got != outcome || head == nil || head.commit > by
 	})
 }
 
@@ -144,7 +152,7 @@ func (c *checker) rollbackOutcomes() {
 			revertedKeys[e.Key] = true
 			outcome, restores := u.judge(e.Key, c.find(e.Key, e.Prev))
 			right := outcome == reverted && e.Restores == restores && bytes.Equal(e.Value, c.value(e.Key, restores))
-			if !c.holds(right && u.Released.Seq != 0 && e.Version > u.cut) {
+			if !c.holds(right && u.Released.Seq != 0 && e.commit > u.cut) {
 				c.failf("rollback %s reverted %s at %v to %v (%.80q); the rules say %v, restoring %v",
 					u.id, e.Key, version(e.Version), version(e.Restores), e.Value, outcome, version(restores))
 			}
@@ -169,7 +177,7 @@ func (c *checker) checkOutcomes(u *undo, list history.Outcomes, revertedKeys map
 	for _, k := range list.Keys {
 		_, twice := outcomes[k.Key]
 		outcomes[k.Key] = k.Outcome
-		right := len(u.targets[k.Key]) > 0 && len(u.decidedOn(k.Key, k.Outcome, list.State)) > 0
+		right := u.couldBe(k.Key, k.Outcome, list.State) || k.Outcome == conflict && u.couldBeLinked(k.Key, list.State)
 		// A plan only predicts, and a cancelled rollback may still list its plan.
 		written := list.State == planned || list.State == cancelled && u.Request.DryRun || revertedKeys[k.Key] == (k.Outcome == reverted)
 		if !c.holds(!twice && right && written) {
@@ -279,7 +287,7 @@ func (c *checker) rollbacksRecorded() {
 func (c *checker) pauseHolds() {
 	for _, u := range c.undos {
 		reverts := c.byRollback[u.id]
-		i := slices.IndexFunc(reverts, func(e *entry) bool { return e.Version > u.PausedFrom && e.Version <= u.PausedTo })
+		i := slices.IndexFunc(reverts, func(e *entry) bool { return e.commit > u.PausedFrom && e.commit <= u.PausedTo })
 		if u.PausedTo != 0 && !c.holds(i < 0) {
 			c.failf("rollback %s was paused by %v, and reverted %s at %v", u.id, version(u.PausedFrom), reverts[i].Key, version(reverts[i].Version))
 		}

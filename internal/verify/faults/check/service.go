@@ -65,16 +65,21 @@ func (c *checker) trueTime() {
 // sightings returns the newest write that each read showed, as if that reply had acknowledged it.
 func (c *checker) sightings() (seen []ack) {
 	excused := c.windows(history.NoTrueTime)
-	note := func(call *history.Call, rows []history.Row) {
+	c.eachReply(func(call *history.Call, rows []history.Row) {
 		if len(rows) == 0 {
 			return
 		}
-		newest := slices.MaxFunc(rows, compareRows)
+		newest := slices.MaxFunc(rows, c.compareRows)
 		if e := c.find(newest.Key, newest.Version); e != nil && e.write != nil &&
 			!slices.ContainsFunc(excused, func(w history.Window) bool { return w.Touches(e.write.Attempts[0].Begin, call.End) }) {
-			seen = append(seen, ack{Attempt: history.Attempt{Call: call, Version: e.Version}, write: e.write})
+			seen = append(seen, ack{Attempt: history.Attempt{Call: call, Version: e.Version}, write: e.write, commit: e.commit})
 		}
-	}
+	})
+	return seen
+}
+
+// eachReply gives note what each call was shown.
+func (c *checker) eachReply(note func(*history.Call, []history.Row)) {
 	for _, g := range c.Gets {
 		note(g.Call, g.Rows)
 	}
@@ -89,7 +94,6 @@ func (c *checker) sightings() (seen []ack) {
 			note(a.Call, a.Rows)
 		}
 	}
-	return seen
 }
 
 // tokenlessOrder: a write that begins after another was acknowledged or read sorts after it, even with no token.
@@ -100,9 +104,9 @@ func (c *checker) tokenlessOrder() {
 	markHighest(known)
 	for _, a := range acks {
 		sent := a.write.Attempts[0]
-		if earlier := highestBefore(known, sent.Begin); sent.After == 0 && !c.holds(a.Version > earlier.Version) {
+		if earlier := highestBefore(known, sent.Begin); sent.After == 0 && !c.holds(a.commit > earlier.commit) {
 			c.failf("%s got %v (%v), %v before %s, which had been acknowledged or read (%v)", a.write.Request.Key, version(a.Version),
-				a.Call, time.Duration(earlier.Version-a.Version), earlier.write.Request.Key, earlier.Call)
+				a.Call, time.Duration(earlier.commit-a.commit), earlier.write.Request.Key, earlier.Call)
 		}
 	}
 }
@@ -129,8 +133,8 @@ func (c *checker) futureRefused() {
 // mishap reports whether a failure is the cluster's doing, and not an answer that the workload asked for.
 func mishap(f *history.Failure) bool {
 	// A rollback may finish before the request to pause, resume or cancel it arrives.
-	// So may a resolution. The refusals of a resolve are judged by faithfulResolves.
-	refused := slices.Contains([]string{"control rollback", "cancel resolution", "resolve"}, f.What) && f.Err.Code == pb.Code_CODE_INVALID
+	// So may a resolution. The refusals of a resolve are judged by faithfulResolves, and of a repair by honestRepairs.
+	refused := slices.Contains([]string{"control rollback", "cancel resolution", "resolve", "repair"}, f.What) && f.Err.Code == pb.Code_CODE_INVALID
 	return !f.Future && !f.GaveUp && !refused && f.Err.Code != pb.Code_CODE_ACTOR_SUSPENDED
 }
 

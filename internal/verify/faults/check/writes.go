@@ -47,7 +47,8 @@ func (c *checker) atMostOnce() {
 		var first *history.Attempt
 		for _, a := range w.Attempts {
 			// A repeat is recognized before its condition or a suspension is looked at.
-			answered := a.Err == nil || history.FailedCondition(a.Err.Code) || a.Err.Code == pb.Code_CODE_ACTOR_SUSPENDED
+			answered := a.Err == nil || history.FailedCondition(a.Err.Code) || a.Err.Code == pb.Code_CODE_ACTOR_SUSPENDED ||
+				a.Err.Code == pb.Code_CODE_INVALID && w.Request.Resolves != ""
 			switch {
 			case !answered:
 			case first == nil:
@@ -81,7 +82,7 @@ func (c *checker) atMostOnce() {
 // faithfulRecords: each change in the ledger is one that was asked for, with its actor, reads and exact value.
 func (c *checker) faithfulRecords() {
 	for _, e := range c.entries {
-		if e.Op == pb.Op_OP_REVERT || e.Op == pb.Op_OP_RESOLVE {
+		if e.Op == pb.Op_OP_REVERT || e.Op == pb.Op_OP_RESOLVE && e.write == nil {
 			continue
 		}
 		if problem := c.compareWithRequest(e); !c.holds(problem == "") {
@@ -95,18 +96,17 @@ func (c *checker) compareWithRequest(e *entry) string {
 		return "nobody sent it"
 	}
 	req := e.write.Request
-	if e.Key != req.Key || e.Op != req.Op || e.Actor != req.Actor || e.Run != req.Run || e.Via == "" || e.Rollback != "" {
+	rightOp := e.Op == req.Op && e.Rollback == "" || e.Op == pb.Op_OP_RESOLVE && req.Resolves != "" && e.Rollback == req.Resolves
+	if e.Key != req.Key || !rightOp || e.Actor != req.Actor || e.Run != req.Run || e.Via == "" {
 		return fmt.Sprintf("it is recorded as {%v}, and was sent as {%v}", e.Change, req)
 	}
-	reads := slices.Concat(req.Reads, e.write.Shown)
-	if e.Prev != 0 && !req.Overwrite {
-		reads = append(reads, &pb.Ref{Key: e.Key, Version: e.Prev})
-	}
-	if !subset(reads, e.Reads) || !subset(e.Reads, reads) {
+	reads, scans := c.declared(e.write, e.commit)
+	// A gap may have taken the versions on which the rest of a transaction was built.
+	if (!subset(reads, e.Reads) || !subset(e.Reads, reads)) && !c.meetsGap(e.write.Txn, e.commit) {
 		return fmt.Sprintf("its reads are %v, not %v", e.Reads, reads)
 	}
-	if !slices.EqualFunc(e.Scans, e.write.Scanned, func(a, b *pb.ScanRange) bool { return proto.Equal(a, b) }) {
-		return fmt.Sprintf("its scans are %v, not %v", e.Scans, e.write.Scanned)
+	if !slices.EqualFunc(e.Scans, scans, func(a, b *pb.ScanRange) bool { return proto.Equal(a, b) }) {
+		return fmt.Sprintf("its scans are %v, not %v", e.Scans, scans)
 	}
 	want := req.Value
 	if req.Op == pb.Op_OP_PATCH {
@@ -162,20 +162,24 @@ func (c *checker) historyNeverDeleted() {
 			prev = e.Version
 		}
 	}
-	shown := func(call *history.Call, rows []history.Row) {
+	eachList(c.History, func(call *history.Call, rows []history.Row) {
 		for _, row := range rows {
 			if row.Version != 0 && !c.holds(c.find(row.Key, row.Version) != nil) {
 				c.failf("%s at %v was shown (%v), and is not in the ledger", row.Key, version(row.Version), call)
 			}
 		}
-	}
-	for _, g := range c.Gets {
+	})
+}
+
+// eachList gives shown the rows of every read and list, with its first call.
+func eachList(h *history.History, shown func(*history.Call, []history.Row)) {
+	for _, g := range h.Gets {
 		shown(g.Call, g.Rows)
 	}
-	for _, s := range c.Snapshots {
+	for _, s := range h.Snapshots {
 		shown(s.Call, s.Rows)
 	}
-	for _, a := range c.Audits {
+	for _, a := range h.Audits {
 		shown(a.Call, a.Rows)
 	}
 }

@@ -19,14 +19,16 @@ type History struct {
 	Shards uint32
 	// FirstShards has the first shard of each group of shards that fail over together.
 	FirstShards []uint32
+	Partitions  pb.Partitions
 
-	Writes    []*Write
-	Gets      []*Get
-	Snapshots []*Snapshot
-	Audits    []*Audit
-	Rollbacks []*Rollback
-	Switches  []*Switch
-	Terms     []*Terms
+	Writes       []*Write
+	Transactions []*Transaction
+	Gets         []*Get
+	Snapshots    []*Snapshot
+	Audits       []*Audit
+	Rollbacks    []*Rollback
+	Switches     []*Switch
+	Terms        []*Terms
 	// Failures has each call that failed in whole or in part, other than by a write's condition.
 	Failures []*Failure
 
@@ -36,6 +38,8 @@ type History struct {
 	Listed []*pb.Rollback
 	// Unsettled says what the healed cluster would not do. If it is set, there may be no ledger.
 	Unsettled string
+	// Recovery is set if the cluster lost most of its disks during the run.
+	Recovery *Recovery
 
 	Windows []Window
 	// ClockTolerance is how far a version may be from the recorder's clock. Zero skips that check.
@@ -93,6 +97,10 @@ type Write struct {
 	Follows *Write
 	// Update is set for a put by the Go client's Update, or in a turn by gRPC, whose condition is a value and not a version.
 	Update *Update
+	// Txn is set for a write in a transaction.
+	Txn *Transaction
+	// Reviewed is set for a repair, a write with `resolves`. It is the as_of at which its records were read.
+	Reviewed uint64
 }
 
 // Update is the last call of the function that an update was given.
@@ -107,7 +115,9 @@ type Update struct {
 type Attempt struct {
 	*Call
 	Version uint64
-	Err     *pb.Error
+	// Txn is the ID that came with the version, if the write is in a transaction.
+	Txn string
+	Err *pb.Error
 }
 
 // MayHaveApplied reports whether the reply leaves open that this attempt made a change.
@@ -158,11 +168,13 @@ type Pages struct {
 	Partial bool
 }
 
-// Snapshot is a read of Keys, or if there are none, a scan of Prefix.
+// Snapshot is a read of Keys, or if there are none, a scan or a lookup under Prefix.
 type Snapshot struct {
 	Pages
 	Keys   []string
 	Prefix string
+	// Lookup has a lookup's field and values.
+	Lookup *pb.ScanRange
 	// Asked is the as_of in the request.
 	Asked uint64
 	Rows  []Row
@@ -173,6 +185,16 @@ type Audit struct {
 	Pages
 	Query *pb.AuditRequest
 	Rows  []Row
+	// PageEnds has how many rows there were after each page, where that is known.
+	PageEnds []int
+}
+
+// AddPage notes the rows of the next page.
+func (a *Audit) AddPage(page *pb.AuditResponse) {
+	for _, change := range page.Changes {
+		a.Rows = append(a.Rows, ChangeRow(change))
+	}
+	a.PageEnds = append(a.PageEnds, len(a.Rows))
 }
 
 // Rollback is one intended rollback. Its reason is unique.
@@ -286,7 +308,7 @@ func (w Window) Touches(from, to Moment) bool { return !to.At.Before(w.From) && 
 
 // GroupOf returns the index in FirstShards of the group that holds key.
 func (h *History) GroupOf(key string) int {
-	shard := pb.ShardOf(key, h.Shards)
+	shard := h.Partitions.ShardOf(key, h.Shards)
 	g := len(h.FirstShards) - 1
 	for h.FirstShards[g] > shard {
 		g--

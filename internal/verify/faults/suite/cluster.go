@@ -43,6 +43,9 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 	if o.Moving {
 		options.Zones = zones
 	}
+	if o.sharesProxies() {
+		options.NodeArgs = append(options.NodeArgs, "--listen="+nodeHost)
+	}
 	if o.SmallCaches {
 		options.NodeArgs = append(options.NodeArgs, "--cache=4MiB")
 	}
@@ -69,10 +72,10 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 	if err := r.Down(ctx); err != nil {
 		return r, err
 	}
+	if err := r.useProxies(o); err != nil {
+		return r, err
+	}
 	for _, n := range r.Nodes {
-		if err := r.routeThroughProxies(n.Name); err != nil {
-			return r, err
-		}
 		if o.SmallDisks {
 			if err := r.mountSmallDisk(n.Name); err != nil {
 				return r, err
@@ -81,6 +84,16 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 	}
 	_, err = local.Up(ctx, options)
 	return r, err
+}
+
+func (r *rig) useProxies(o Options) (err error) {
+	if o.sharesProxies() {
+		return r.shareProxies()
+	}
+	for _, name := range r.names {
+		err = errors.Join(err, r.routeThroughProxies(name))
+	}
+	return err
 }
 
 // routeThroughProxies changes a node's own view of its peers' addresses.

@@ -77,6 +77,17 @@ func (n *network) cut(directions []direction) (heal func()) {
 	}
 }
 
+func (n *network) isCutFromAny(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for d, l := range n.links {
+		if l.cuts > 0 && (d.from == name || d.to == name) {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *network) slow(directions []direction, delay, jitter time.Duration) {
 	for _, d := range directions {
 		n.with(d, func(l *link) { l.delay, l.jitter = delay, jitter })
@@ -96,11 +107,20 @@ func (n *network) reset(directions []direction) {
 
 // proxy returns the address at which d.from reaches d.to, which listens at target.
 func (n *network) proxy(d direction, target string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, err := n.serve("127.0.0.1:0", d.to, target, func(net.Conn) string { return d.from })
 	if err != nil {
 		return "", err
 	}
-	n.ports[d] = listener.Addr().(*net.TCPAddr).Port
+	n.ports[d] = address.Port
+	return address.String(), nil
+}
+
+// serve carries the connections that come to an address on to a node, which listens at target. It closes one whose dialer has no name.
+func (n *network) serve(address, to, target string, dialer func(net.Conn) string) (*net.TCPAddr, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
 	context.AfterFunc(n.ctx, func() { listener.Close() })
 	n.running.Go(func() {
 		for {
@@ -108,10 +128,16 @@ func (n *network) proxy(d direction, target string) (string, error) {
 			if err != nil {
 				return
 			}
-			n.running.Go(func() { n.carry(d, conn, target) })
+			n.running.Go(func() {
+				if from := dialer(conn); from != "" {
+					n.carry(direction{from, to}, conn, target)
+				} else {
+					conn.Close()
+				}
+			})
 		}
 	})
-	return listener.Addr().String(), nil
+	return listener.Addr().(*net.TCPAddr), nil
 }
 
 func (n *network) carry(d direction, near net.Conn, target string) {

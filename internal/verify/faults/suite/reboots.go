@@ -82,9 +82,9 @@ func (e *episode) rebootInTurn(string) error {
 
 func allServe(s *pb.StatusResponse) bool { return s.ShardsAvailable == s.Shards }
 
-func (e *episode) awaitStatus(what, via string, reached func(*pb.StatusResponse) bool) error {
-	return e.await(what, func(ctx context.Context, _ string) error {
-		status, err := ask(ctx, e.rig, via, pb.RecantClient.Status, &pb.StatusRequest{})
+func (r *round) awaitStatus(what, via string, reached func(*pb.StatusResponse) bool) error {
+	return r.await(what, func(ctx context.Context, _ string) error {
+		status, err := ask(ctx, r.rig, via, pb.RecantClient.Status, &pb.StatusRequest{})
 		if err == nil && !reached(status) {
 			err = fmt.Errorf("the groups are %v", status.Groups)
 		}

@@ -106,16 +106,16 @@ func (r *round) takeBackup(ctx context.Context, meanwhile func(*client.Client)) 
 }
 
 // restore replaces the rig by one with more groups, which is prepared from an earlier backup and finished from a last one.
-func (r *round) restore(ctx context.Context) ([]workload.Node, string, error) {
+func (r *round) restore(ctx context.Context) (none workload.Successor, _ error) {
 	random := rand.New(rand.NewPCG(r.options.Seed, 1))
 	lag := earliestRelease + time.Duration(random.Int64N(int64(releaseSpread)))
 	last, err := r.takeBackup(ctx, func(c *client.Client) { r.release(ctx, c, lag) })
 	if err = errors.Join(err, r.findCrashes()); err != nil {
-		return nil, "", err
+		return none, err
 	}
 	earlier, err := r.someBackup(ctx, random)
 	if err != nil {
-		return nil, "", err
+		return none, err
 	}
 	options := local.Options{Dir: filepath.Join(r.options.Dir, RestoredDir), Groups: len(r.layout.Groups) * pick(random, 2, 3, 4)}
 	if last.Checkpoint.Ranges != nil { // groups that come of splits are restored as they are
@@ -133,13 +133,13 @@ func (r *round) restore(ctx context.Context) ([]workload.Node, string, error) {
 	}
 	r.logf("restoring %v into %d groups, prepared from %v", last.Cut(), options.Groups, earlier.Cut())
 	if err := r.close(); err != nil {
-		return nil, "", err
+		return none, err
 	}
 	r.restored, r.damage = true, hiddenDamage{}
 	if r.rig, err = newRig(ctx, r.options, options); err != nil {
-		return nil, "", err
+		return none, err
 	}
-	return r.workloadNodes(), r.Token, r.makeReady()
+	return workload.Successor{Nodes: r.workloadNodes(), Token: r.Token}, r.makeReady()
 }
 
 func (r *round) someBackup(ctx context.Context, random *rand.Rand) (*backup.Backup, error) {

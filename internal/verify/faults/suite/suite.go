@@ -2,7 +2,7 @@
 // clients saw. A seed fixes the order of the faults and their parameters, but not the timing.
 //
 // It stays within what the promises allow: one disk at a time loses data, and the cluster is whole
-// again before the next does; one clock at a time is wrong.
+// again before the next does; one clock at a time is wrong. Only a round with Gap goes further, and then recovers.
 package suite
 
 import (
@@ -66,6 +66,9 @@ type Options struct {
 	// Restore takes backups during the faults. It then restores the last into more groups, in the midst of
 	// a rollback, and injects as many faults again. It does not go with SmallDisks.
 	Restore bool
+	// Gap ends the faults by destroying all disks but one that has fallen behind. It then recovers the cluster, and
+	// injects as many faults again. Every node must have every shard, and it does not go with Restore.
+	Gap bool
 	// Moving makes the main faults changes of membership, in a cluster of three zones. Its links cannot be cut.
 	Moving bool
 	// SplitInto starts the cluster with one group. Each episode then doubles the groups as its faults begin, until there are so many.
@@ -118,6 +121,9 @@ type round struct {
 	restored bool
 	// withheld is the step that the first rig's traffic stopped short of.
 	withheld workload.Step
+	// survivor is the node whose disk a round with Gap has kept, and safe a moment up to which that has everything.
+	survivor string
+	safe     time.Time
 	// wanted is the step at which the next fault is aimed, if any.
 	wanted atomic.Pointer[wantedStep]
 }
@@ -156,6 +162,9 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	}
 	if o.Restore {
 		config.Faults, config.Restore = r.playWithBackups, r.restore
+	}
+	if o.Gap {
+		config.Faults, config.Restore, config.Loses = r.playUntilLoss, r.recoverWithGap, true
 	}
 	h, err := workload.Run(ctx, config)
 	if err != nil {

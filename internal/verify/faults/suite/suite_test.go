@@ -3,6 +3,7 @@ package suite_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,13 +70,45 @@ func TestShortFormAmidSplits(t *testing.T) {
 	play(t, suite.Options{SplitInto: 16, Archive: true, Script: []string{"old disk that could outvote", "isolation", "power loss of all", "kill", "kill"}})
 }
 
-func play(t *testing.T, o suite.Options) {
+func TestShortFormWithTransactions(t *testing.T) {
+	slow.Test(t)
+	result := playMix(t, shortMix().WithTransactions(), suite.Options{Script: []string{
+		"kill", "pause", "isolation", "partial partition", "clean stop", "power loss of all", "emptied disk",
+	}})
+	requireCases(t, result, "atomic-transactions", "checks-hold", "isolated-transactions", "whole-units", "settled-together", "exact-lookups", "honest-repairs")
+}
+
+func TestShortFormAcrossAGap(t *testing.T) {
+	slow.Test(t)
+	result := playMix(t, shortMix().WithTransactions(), suite.Options{Gap: true, Script: []string{"kill"}})
+	requireCases(t, result, "lost-only-in-gaps", "gaps-reviewed")
+}
+
+func requireCases(t *testing.T, result *suite.Result, promises ...string) {
+	for _, r := range result.Report.Results {
+		if !slices.Contains(promises, r.Promise) {
+			continue
+		}
+		if t.Logf("%s: %d cases", r.Promise, r.Checked); r.Checked == 0 {
+			t.Errorf("the round had no case of %s", r.Promise)
+		}
+	}
+}
+
+func shortMix() workload.Mix {
+	mix := workload.Light()
+	mix.Staff, mix.JobBatch, mix.JobKeys, mix.StoryKeys = 8, 200, 2000, 400
+	mix.ProbeEvery, mix.Resolves = 100*time.Millisecond, true
+	return mix
+}
+
+func play(t *testing.T, o suite.Options) { playMix(t, shortMix(), o) }
+
+func playMix(t *testing.T, mix workload.Mix, o suite.Options) *suite.Result {
 	if testing.Short() {
 		t.Skip("it takes up to a minute")
 	}
-	o.Dir, o.Seed, o.Mix = t.TempDir(), 1, workload.Light()
-	o.Mix.Staff, o.Mix.JobBatch, o.Mix.JobKeys, o.Mix.StoryKeys = 8, 200, 2000, 400
-	o.Mix.ProbeEvery, o.Mix.Resolves = 100*time.Millisecond, true
+	o.Dir, o.Seed, o.Mix = t.TempDir(), 1, mix
 	result, err := suite.Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
@@ -92,4 +125,5 @@ func play(t *testing.T, o suite.Options) {
 	if result.Rollbacks == 0 || len(result.Report.Failovers) == 0 {
 		t.Error("the round finished no rollback, or timed no failover")
 	}
+	return result
 }

@@ -22,7 +22,7 @@ func (c *caller) actAsClerk(ctx context.Context) {
 		w.Request.Key = c.sharedKey()
 	}
 	w.Request.Overwrite = true
-	c.declareScan(ctx, w)
+	c.declareList(ctx, w)
 	if c.chance(30) {
 		c.declareSnapshot(ctx, w)
 	}

@@ -19,6 +19,12 @@ type api interface {
 	Write(context.Context, *pb.WriteRequest, ...grpc.CallOption) (*pb.WriteResponse, error)
 	Read(context.Context, *pb.ReadRequest, ...grpc.CallOption) (*pb.ReadResponse, error)
 	Scan(context.Context, *pb.ScanRequest, ...grpc.CallOption) (*pb.ScanResponse, error)
+	Transact(context.Context, *pb.TransactRequest, ...grpc.CallOption) (*pb.TransactResponse, error)
+	DeclarePartition(context.Context, *pb.DeclarePartitionRequest, ...grpc.CallOption) (*pb.PartitionList, error)
+	Query(context.Context, *pb.QueryRequest, ...grpc.CallOption) (*pb.ScanResponse, error)
+	CreateIndex(context.Context, *pb.CreateIndexRequest, ...grpc.CallOption) (*pb.Index, error)
+	GetIndex(context.Context, *pb.GetIndexRequest, ...grpc.CallOption) (*pb.Index, error)
+	DeleteIndex(context.Context, *pb.DeleteIndexRequest, ...grpc.CallOption) (*pb.DeleteIndexResponse, error)
 	Audit(context.Context, *pb.AuditRequest, ...grpc.CallOption) (*pb.AuditResponse, error)
 	Feed(context.Context, *pb.FeedRequest, ...grpc.CallOption) (*pb.AuditResponse, error)
 	CreateRollback(context.Context, *pb.CreateRollbackRequest, ...grpc.CallOption) (*pb.Rollback, error)
@@ -27,6 +33,7 @@ type api interface {
 	ListRollbacks(context.Context, *pb.ListRollbacksRequest, ...grpc.CallOption) (*pb.ListRollbacksResponse, error)
 	ListRollbackKeys(context.Context, *pb.ListRollbackKeysRequest, ...grpc.CallOption) (*pb.ListRollbackKeysResponse, error)
 	ListConflicts(context.Context, *pb.ListConflictsRequest, ...grpc.CallOption) (*pb.ListConflictsResponse, error)
+	GetConflict(context.Context, *pb.GetConflictRequest, ...grpc.CallOption) (*pb.ConflictDetail, error)
 	Resolve(context.Context, *pb.ResolveRequest, ...grpc.CallOption) (*pb.Ref, error)
 	CreateResolution(context.Context, *pb.CreateResolutionRequest, ...grpc.CallOption) (*pb.Resolution, error)
 	GetResolution(context.Context, *pb.GetResolutionRequest, ...grpc.CallOption) (*pb.Resolution, error)
@@ -105,22 +112,42 @@ func (a clientAPI) Get(ctx context.Context, req *pb.GetRequest, _ ...grpc.CallOp
 	return resp, err
 }
 
-func (a clientAPI) Write(ctx context.Context, req *pb.WriteRequest, _ ...grpc.CallOption) (*pb.WriteResponse, error) {
-	writes := make([]client.Write, len(req.Writes))
-	for i, w := range req.Writes {
+func clientRefs(refs []*pb.Ref) (converted []client.Ref) {
+	for _, ref := range refs {
+		converted = append(converted, client.Ref{Key: ref.Key, Version: client.Version(ref.Version)})
+	}
+	return converted
+}
+
+func clientWrites(requests []*pb.Write) []client.Write {
+	writes := make([]client.Write, len(requests))
+	for i, w := range requests {
 		writes[i] = client.Write{
 			Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
 			Unconditional: w.Unconditional, Run: w.Run, Reason: w.Reason, Actor: w.Actor, IdempotencyKey: string(w.IdempotencyKey),
-		}
-		for _, read := range w.Reads {
-			writes[i].Reads = append(writes[i].Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
+			Reads: clientRefs(w.Reads), Resolves: w.Resolves,
 		}
 		for _, set := range w.ReadSets {
 			writes[i].ReadSets = append(writes[i].ReadSets, client.ReadSet(set))
 		}
 	}
+	return writes
+}
+
+func (a clientAPI) Transact(ctx context.Context, req *pb.TransactRequest, _ ...grpc.CallOption) (*pb.TransactResponse, error) {
+	made, err := a.client.Commit(ctx, client.Transaction{
+		Writes: clientWrites(req.Writes), Checks: clientRefs(req.Checks), Resolves: req.Resolves, IdempotencyKey: string(req.IdempotencyKey),
+	})
+	resp := &pb.TransactResponse{Txn: made.Txn}
+	for _, version := range made.Versions {
+		resp.Results = append(resp.Results, &pb.Ref{Version: uint64(version)})
+	}
+	return resp, err
+}
+
+func (a clientAPI) Write(ctx context.Context, req *pb.WriteRequest, _ ...grpc.CallOption) (*pb.WriteResponse, error) {
 	resp := new(pb.WriteResponse)
-	for _, result := range a.client.Write(ctx, writes) {
+	for _, result := range a.client.Write(ctx, clientWrites(req.Writes)) {
 		resp.Results = append(resp.Results, &pb.WriteResult{Version: uint64(result.Version), Error: pb.AsError(result.Err, pb.Code_CODE_UNSPECIFIED)})
 	}
 	return resp, nil

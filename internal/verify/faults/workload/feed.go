@@ -10,7 +10,7 @@ import (
 // feed is one reading of the change feed of the hot keys, from the start of a run to its end.
 type feed struct {
 	cursor string
-	rows   []history.Row
+	read   history.Audit
 	// caughtUp is the last page, if that was empty.
 	caughtUp *history.Pages
 }
@@ -26,9 +26,7 @@ func (c *caller) follow(ctx context.Context, f *feed, limit uint32) error {
 		return err
 	}
 	f.cursor, f.caughtUp = page.Cursor, nil
-	for _, change := range page.Changes {
-		f.rows = append(f.rows, history.ChangeRow(change))
-	}
+	f.read.AddPage(page)
 	if len(page.Changes) == 0 {
 		f.caughtUp = &history.Pages{Call: call, AsOf: []uint64{page.AsOf}}
 	}
@@ -42,6 +40,7 @@ func (c *caller) drain(ctx context.Context, f *feed) error {
 			return err
 		}
 	}
-	c.h.Audits = append(c.h.Audits, &history.Audit{Pages: *f.caughtUp, Query: &pb.AuditRequest{Prefix: c.feedPrefix()}, Rows: f.rows})
+	f.read.Pages, f.read.Query = *f.caughtUp, &pb.AuditRequest{Prefix: c.feedPrefix()}
+	c.h.Audits = append(c.h.Audits, &f.read)
 	return nil
 }

@@ -122,6 +122,30 @@ func (a *httpAPI) Scan(ctx context.Context, req *pb.ScanRequest, _ ...grpc.CallO
 	return do(ctx, a, http.MethodGet, "records", toJSON(req), new(pb.ScanResponse))
 }
 
+func (a *httpAPI) Transact(ctx context.Context, req *pb.TransactRequest, _ ...grpc.CallOption) (*pb.TransactResponse, error) {
+	return do(ctx, a, http.MethodPost, "transact", toJSON(req), new(pb.TransactResponse))
+}
+
+func (a *httpAPI) DeclarePartition(ctx context.Context, req *pb.DeclarePartitionRequest, _ ...grpc.CallOption) (*pb.PartitionList, error) {
+	return do(ctx, a, http.MethodPut, "partitions", toJSON(req), new(pb.PartitionList))
+}
+
+func (a *httpAPI) Query(ctx context.Context, req *pb.QueryRequest, _ ...grpc.CallOption) (*pb.ScanResponse, error) {
+	return do(ctx, a, http.MethodPost, "query", toJSON(req), new(pb.ScanResponse))
+}
+
+func (a *httpAPI) CreateIndex(ctx context.Context, req *pb.CreateIndexRequest, _ ...grpc.CallOption) (*pb.Index, error) {
+	return do(ctx, a, http.MethodPut, "indexes/"+req.Name, toJSON(req, "name"), new(pb.Index))
+}
+
+func (a *httpAPI) GetIndex(ctx context.Context, req *pb.GetIndexRequest, _ ...grpc.CallOption) (*pb.Index, error) {
+	return do(ctx, a, http.MethodGet, "indexes/"+req.Name, nil, new(pb.Index))
+}
+
+func (a *httpAPI) DeleteIndex(ctx context.Context, req *pb.DeleteIndexRequest, _ ...grpc.CallOption) (*pb.DeleteIndexResponse, error) {
+	return do(ctx, a, http.MethodDelete, "indexes/"+req.Name, nil, new(pb.DeleteIndexResponse))
+}
+
 func (a *httpAPI) Audit(ctx context.Context, req *pb.AuditRequest, _ ...grpc.CallOption) (*pb.AuditResponse, error) {
 	return do(ctx, a, http.MethodPost, "audit", toJSON(req), new(pb.AuditResponse))
 }
@@ -153,6 +177,10 @@ func (a *httpAPI) ListRollbackKeys(ctx context.Context, req *pb.ListRollbackKeys
 
 func (a *httpAPI) ListConflicts(ctx context.Context, req *pb.ListConflictsRequest, _ ...grpc.CallOption) (*pb.ListConflictsResponse, error) {
 	return do(ctx, a, http.MethodGet, "rollbacks/"+req.Id+"/conflicts", toJSON(req, "id"), new(pb.ListConflictsResponse))
+}
+
+func (a *httpAPI) GetConflict(ctx context.Context, req *pb.GetConflictRequest, _ ...grpc.CallOption) (*pb.ConflictDetail, error) {
+	return do(ctx, a, http.MethodGet, "rollbacks/"+req.Id+"/conflicts/"+url.PathEscape(req.Key), toJSON(req, "id", "key"), new(pb.ConflictDetail))
 }
 
 func (a *httpAPI) Resolve(ctx context.Context, req *pb.ResolveRequest, _ ...grpc.CallOption) (*pb.Ref, error) {

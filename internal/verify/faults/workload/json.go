@@ -61,7 +61,7 @@ func valueToJSON(field protoreflect.FieldDescriptor, value protoreflect.Value) a
 		name := string(field.Enum().Values().ByNumber(value.Enum()).Name())
 		return strings.ToLower(strings.TrimPrefix(name, enumPrefix(field.Enum())))
 	case protoreflect.BytesKind:
-		if field.Name() == "value" {
+		if slices.Contains([]protoreflect.Name{"value", "equals", "from", "to"}, field.Name()) {
 			return json.RawMessage(value.Bytes())
 		}
 		return string(value.Bytes())

@@ -138,12 +138,15 @@ func (c *caller) scan(ctx context.Context, prefix string, asOf uint64, limit uin
 	return c.scanPages(ctx, prefix, asOf, limit, maxPages, func(*pb.ScanResponse) {})
 }
 
-func (c *caller) scanPages(ctx context.Context, prefix string, asOf uint64, limit uint32, maxPages int, take func(*pb.ScanResponse)) (err error) {
-	s := &history.Snapshot{Prefix: prefix, Asked: asOf}
-	s.Pages, err = readPages(ctx, c, "scan", api.Scan, maxPages,
-		func(cursor string) *pb.ScanRequest {
-			return &pb.ScanRequest{Prefix: prefix, AsOf: asOf, Limit: limit, Cursor: cursor}
-		},
+func (c *caller) scanPages(ctx context.Context, prefix string, asOf uint64, limit uint32, maxPages int, take func(*pb.ScanResponse)) error {
+	return readRecords(ctx, c, "scan", api.Scan, &history.Snapshot{Prefix: prefix, Asked: asOf}, maxPages, func(cursor string) *pb.ScanRequest {
+		return &pb.ScanRequest{Prefix: prefix, AsOf: asOf, Limit: limit, Cursor: cursor}
+	}, take)
+}
+
+// readRecords follows a scan or a lookup, and records it in s.
+func readRecords[Req any](ctx context.Context, c *caller, what string, m method[Req, *pb.ScanResponse], s *history.Snapshot, maxPages int, request func(cursor string) Req, take func(*pb.ScanResponse)) (err error) {
+	s.Pages, err = readPages(ctx, c, what, m, maxPages, request,
 		func(resp *pb.ScanResponse) {
 			take(resp)
 			for _, r := range resp.Records {
@@ -158,14 +161,14 @@ func (c *caller) scanPages(ctx context.Context, prefix string, asOf uint64, limi
 
 func (c *caller) audit(ctx context.Context, q *pb.AuditRequest, maxPages int) (err error) {
 	a := &history.Audit{Query: q}
-	a.Pages, err = c.readChanges(ctx, q, maxPages, func(change *pb.Change) { a.Rows = append(a.Rows, history.ChangeRow(change)) })
+	a.Pages, err = c.readChanges(ctx, q, maxPages, a.AddPage)
 	if a.Call != nil {
 		c.note(func(h *history.History) { h.Audits = append(h.Audits, a) })
 	}
 	return err
 }
 
-func (c *caller) readChanges(ctx context.Context, q *pb.AuditRequest, maxPages int, take func(*pb.Change)) (history.Pages, error) {
+func (c *caller) readChanges(ctx context.Context, q *pb.AuditRequest, maxPages int, take func(*pb.AuditResponse)) (history.Pages, error) {
 	return readPages(ctx, c, "audit", api.Audit, maxPages,
 		func(cursor string) *pb.AuditRequest {
 			if cursor == "" {
@@ -177,10 +180,5 @@ func (c *caller) readChanges(ctx context.Context, q *pb.AuditRequest, maxPages i
 				Actors: q.Actors, Keys: q.Keys, Prefix: q.Prefix, Run: q.Run, Rollback: q.Rollback,
 				From: q.From, To: q.To, Limit: q.Limit, Cursor: cursor,
 			}
-		},
-		func(resp *pb.AuditResponse) {
-			for _, change := range resp.Changes {
-				take(change)
-			}
-		})
+		}, take)
 }

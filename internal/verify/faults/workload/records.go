@@ -102,7 +102,12 @@ func (c *caller) writeAll(ctx context.Context, writes []*history.Write, keyed bo
 	c.note(func(h *history.History) { h.Writes = append(h.Writes, writes...) })
 }
 
+// attempt sends a batch, or all the writes of one transaction.
 func (c *caller) attempt(ctx context.Context, writes []*history.Write) {
+	if t := writes[0].Txn; t != nil {
+		c.attemptTransaction(ctx, t)
+		return
+	}
 	req := new(pb.WriteRequest)
 	for _, w := range writes {
 		req.Writes = append(req.Writes, w.Request)
@@ -119,7 +124,7 @@ func (c *caller) attempt(ctx context.Context, writes []*history.Write) {
 		}
 		return resp, err
 	}
-	resp, call, err := send(ctx, c, "write", withItems, req)
+	resp, call, err := send(ctx, c, callName("write", req.Writes[0]), withItems, req)
 	for i, w := range writes {
 		attempt := history.Attempt{Call: call, Err: err}
 		if err == nil {
@@ -186,6 +191,10 @@ func (c *caller) editAll(ctx context.Context, keys []string, actor, runName stri
 		w := c.edit(r, actor, padding)
 		w.Run = runName
 		writes = append(writes, w)
+	}
+	if c.Mix.Tellers > 0 && len(writes) > 1 && (runName != "" && c.chance(70) || c.chance(30)) {
+		c.transactAll(ctx, writes)
+		return
 	}
 	if len(keys) > 4 {
 		c.move()

@@ -26,6 +26,11 @@ func (c *caller) resolveConflicts(ctx context.Context, rb *history.Rollback, id 
 	contested := reviewed.List[:min(len(reviewed.List), contestedKeys)]
 	var resolvers sync.WaitGroup
 	defer resolvers.Wait()
+	if c.Mix.Repairs { // some come first, as a job leaves little open
+		c.repairSome(ctx, id, reviewed.List)
+		mender := c.newCaller(c.door)
+		resolvers.Go(func() { mender.repairSome(ctx, id, reviewed.List) })
+	}
 	for range 2 {
 		person, operator := c.newCaller(c.door), c.newCaller(c.door)
 		resolvers.Go(func() {
@@ -44,7 +49,7 @@ func (c *caller) resolveConflicts(ctx context.Context, rb *history.Rollback, id 
 // resolve looks at a key and settles it. It repeats the request until that is answered, and now and then after.
 func (c *caller) resolve(ctx context.Context, rb *history.Rollback, id, key string) {
 	c.move()
-	records := c.get(ctx, []string{key}, 0)
+	records, asOf := c.review(ctx, key)
 	if len(records) == 0 {
 		return
 	}
@@ -55,6 +60,11 @@ func (c *caller) resolve(ctx context.Context, rb *history.Rollback, id, key stri
 	if r.Request.Action == set {
 		r.Request.Value = made.Value
 	}
+	if c.Mix.Tellers > 0 {
+		if r.Request.AsOf, r.Request.Alone = asOf, c.chance(10); r.Request.Action == set && !r.Request.Alone {
+			r.Request.Others = pick(c, []pb.ResolveAction{keep, restore, merge})
+		}
+	}
 	c.step(StepResolve, id)
 	for again := true; again && len(r.Attempts) < maxAttempts; c.move() {
 		c.next = options{idempotencyKey: made.Reason, hasty: c.chance(50)}
@@ -63,6 +73,15 @@ func (c *caller) resolve(ctx context.Context, rb *history.Rollback, id, key stri
 		again = (err != nil && transient(err) || c.chance(20)) && c.rest(ctx, retryPause)
 	}
 	c.note(func(*history.History) { rb.Resolves = append(rb.Resolves, r) })
+}
+
+// review reads a key. Where conflicts may be linked, it also says as of when.
+func (c *caller) review(ctx context.Context, key string) (_ []*pb.Record, asOf uint64) {
+	if c.Mix.Tellers == 0 {
+		return c.get(ctx, []string{key}, 0), 0
+	}
+	seen := c.read(ctx, &pb.ReadRequest{Keys: []string{key}})
+	return seen.GetRecords(), seen.GetAsOf()
 }
 
 func (c *caller) resolveInBulk(ctx context.Context, rb *history.Rollback, id string, asOf uint64) {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -49,7 +50,7 @@ func (c *caller) settle(ctx context.Context, following *feed) error {
 	var pages history.Pages
 	if err := patiently(func(ctx context.Context) (err error) {
 		pages, err = c.readChanges(ctx, &pb.AuditRequest{Prefix: c.h.Prefix, Limit: ledgerPageRows}, 0,
-			func(change *pb.Change) { ledger = append(ledger, change) })
+			func(page *pb.AuditResponse) { ledger = append(ledger, page.Changes...) })
 		return err
 	}); err != nil {
 		return fmt.Errorf("reading the ledger: %w", err)
@@ -66,9 +67,14 @@ func (c *caller) settle(ctx context.Context, following *feed) error {
 	}
 	for _, d := range byNode {
 		c.door = d
-		if err := patiently(func(ctx context.Context) error { return c.scan(ctx, c.h.Prefix, asOf, ledgerPageRows, 0) }); err != nil {
+		if err := patiently(func(ctx context.Context) error {
+			return errors.Join(c.scan(ctx, c.h.Prefix, asOf, ledgerPageRows, 0), c.readIndexes(ctx, asOf))
+		}); err != nil {
 			return err
 		}
+	}
+	if c.h.Recovery != nil {
+		return errors.Join(stuck, patiently(c.reviewGaps))
 	}
 	return stuck
 }
@@ -103,6 +109,6 @@ func (c *caller) settleRollback(ctx context.Context, rb *history.Rollback, id st
 		return err
 	}
 	_, err := c.readChanges(ctx, &pb.AuditRequest{Keys: []string{"_rollback/" + id}}, 0,
-		func(change *pb.Change) { rb.Record = append(rb.Record, change) })
+		func(page *pb.AuditResponse) { rb.Record = append(rb.Record, page.Changes...) })
 	return err
 }

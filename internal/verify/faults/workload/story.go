@@ -18,7 +18,14 @@ const (
 
 func (r *run) storyPrefix(story int) string { return fmt.Sprintf("%sstory%d/", r.h.Prefix, story) }
 
-func (r *run) storyKey(story, i int) string { return fmt.Sprintf("%s%06d", r.storyPrefix(story), i) }
+// storyKey puts the keys of every second story in partitions of ten, in a run with transactions.
+func (r *run) storyKey(story, i int) string {
+	key := fmt.Sprintf("%s%06d", r.storyPrefix(story), i)
+	if r.Mix.Tellers > 0 && story%2 == 0 {
+		key += fmt.Sprintf("{%d}", i/10)
+	}
+	return key
+}
 
 // storyKeys returns about percent of a story's keys.
 func (c *caller) storyKeys(story, percent int) (keys []string) {
@@ -230,15 +237,19 @@ func (c *caller) report(ctx context.Context, rb *history.Rollback, id string) er
 		return nil
 	}
 
-	var conflicts history.Conflicts
+	conflicts, err := c.listConflicts(ctx, id, limit)
+	if err == nil {
+		rb.Conflicts = append(rb.Conflicts, conflicts)
+	}
+	return err
+}
+
+func (c *caller) listConflicts(ctx context.Context, id string, limit uint32) (conflicts history.Conflicts, err error) {
 	conflicts.Pages, err = readPages(ctx, c, "conflicts", api.ListConflicts, -1,
 		func(cursor string) *pb.ListConflictsRequest {
 			c.step(StepConflicts, id)
 			return &pb.ListConflictsRequest{Id: id, Limit: limit, Cursor: cursor}
 		},
 		func(resp *pb.ListConflictsResponse) { conflicts.List = append(conflicts.List, resp.Conflicts...) })
-	if err == nil {
-		rb.Conflicts = append(rb.Conflicts, conflicts)
-	}
-	return err
+	return conflicts, err
 }

@@ -52,13 +52,24 @@ type Config struct {
 	Faults func(ctx context.Context) []history.Window
 	// Restore, if set, is called once the traffic has stopped. It backs the cluster up, and puts a restored one
 	// in its place. The traffic and Faults then run again, and both runs are judged as one history.
-	Restore func(ctx context.Context) (nodes []Node, token string, err error)
+	Restore func(ctx context.Context) (Successor, error)
+	// Loses says that Faults first ends with the loss of most disks, and that Restore recovers from that. Until
+	// then there are no rollbacks or suspensions, since the checks do not follow those through a gap.
+	Loses bool
 	// OnStep, if set, is told of each step of a rollback or an audit just before it is taken.
 	OnStep func(Step)
 	// Patience is how long a healed cluster may take to answer, or to finish a rollback.
 	Patience time.Duration
 	// ClockTolerance is copied to the history.
 	ClockTolerance time.Duration
+}
+
+// Successor is the cluster in which a run goes on.
+type Successor struct {
+	Nodes []Node
+	Token string
+	// Recovery is set, with its times, if writes may have been lost.
+	Recovery *history.Recovery
 }
 
 // Mix sizes the traffic. Each caller rests for a random time of up to twice its pause.
@@ -92,6 +103,14 @@ type Mix struct {
 	StoryPause time.Duration
 	// Resolves has most stories go on to settle their conflicts, singly and in bulk.
 	Resolves bool
+	// Tellers change the staff's records in transactions. With any, jobs and stories write in transactions too.
+	Tellers     int
+	TellerPause time.Duration
+	// Seekers make lookups. With any, clerks declare lookups too, and indexes come and go.
+	Seekers     int
+	SeekerPause time.Duration
+	// Repairs has stories also settle conflicts by writes with `resolves`. It needs Resolves.
+	Repairs bool
 	// ProbeEvery is how often every group is written to, to time a failover. Zero means never.
 	ProbeEvery time.Duration
 }
@@ -121,6 +140,14 @@ func Heavy() Mix {
 		StoryKeys: 2000, StoryPause: 300 * time.Millisecond, Resolves: true,
 		ProbeEvery: 50 * time.Millisecond,
 	}
+}
+
+// WithTransactions adds transactions, lookups and repairs to a mix, in proportion.
+func (m Mix) WithTransactions() Mix {
+	m.Tellers, m.TellerPause = (m.Staff+1)/2, m.StaffPause
+	m.Seekers, m.SeekerPause = m.Auditors, m.AuditorPause
+	m.Resolves, m.Repairs = true, true
+	return m
 }
 
 // Step is a point in a rollback or an audit at which a fault can be aimed.
@@ -168,6 +195,7 @@ type run struct {
 	acked, highest atomic.Uint64
 	story          atomic.Int64
 	probeKeys      []string
+	indexes        []*pb.CreateIndexRequest
 	// loose has the calls that their callers do not wait for.
 	loose sync.WaitGroup
 
@@ -188,6 +216,9 @@ func Run(ctx context.Context, cfg Config) (*history.History, error) {
 		return nil, err
 	}
 	if err := r.learnGroups(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
 
@@ -223,6 +254,9 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 		}
 	}
 	m := r.Mix
+	if r.Loses && r.h.Recovery == nil {
+		m.StoryKeys, m.Operators = 0, 0
+	}
 	repeat(m.Staff, m.StaffPause, (*caller).actAsStaff)
 	repeat(m.Auditors, m.AuditorPause, (*caller).actAsAuditor)
 	repeat(m.Jobs, m.JobPause, (*caller).actAsJob)
@@ -236,6 +270,9 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 	repeat(m.Clerks, m.ClerkPause, (*caller).actAsClerk)
 	repeat(m.Browsers, m.BrowserPause, (*caller).actAsBrowser)
 	repeat(m.Operators, m.OperatorPause, (*caller).actAsOperator)
+	repeat(m.Tellers, m.TellerPause, (*caller).actAsTeller)
+	repeat(m.Seekers, m.SeekerPause, (*caller).actAsSeeker)
+	repeat(min(m.Seekers, 1), m.SeekerPause, (*caller).actAsIndexer)
 	if m.ProbeEvery > 0 {
 		callers.Go(func() { r.probeOften(traffic) })
 	}
@@ -251,17 +288,47 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 }
 
 // moveToRestored also sends the last keyed writes again, which the new cluster must know for repeats.
-func (r *run) moveToRestored(ctx context.Context, porter *porter) (err error) {
-	if r.Nodes, r.Token, err = r.Restore(ctx); err != nil {
+func (r *run) moveToRestored(ctx context.Context, porter *porter) error {
+	next, err := r.Restore(ctx)
+	if err != nil {
 		return fmt.Errorf("restoring: %w", err)
 	}
+	r.Nodes, r.Token, r.h.Recovery = next.Nodes, next.Token, next.Recovery
 	if err := porter.open(ctx); err != nil {
 		return err
 	}
 	keyed := slices.DeleteFunc(slices.Clone(r.h.Writes), func(w *history.Write) bool { return w.Request.IdempotencyKey == nil })
 	c := r.newCaller(r.doors.Load().byNode[0])
-	for batch := range slices.Chunk(keyed[max(0, len(keyed)-repeatedWrites):], 50) {
+	var single []*history.Write
+	for _, w := range keyed[max(0, len(keyed)-repeatedWrites):] {
+		if w.Txn == nil && w.Request.Resolves == "" {
+			single = append(single, w)
+		} else if w == w.Together()[0] {
+			c.attempt(ctx, w.Together())
+		}
+	}
+	for batch := range slices.Chunk(single, 50) {
 		c.attempt(ctx, batch)
+	}
+	return r.prepare(ctx)
+}
+
+// prepare makes the partition and the indexes that the mix needs.
+func (r *run) prepare(ctx context.Context) error {
+	if r.Mix.Tellers+r.Mix.Seekers == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	if r.Mix.Tellers > 0 && r.h.Partitions == nil {
+		if err := r.newCaller(r.doors.Load().byNode[0]).partitionStories(ctx); err != nil {
+			return fmt.Errorf("partitioning: %w", err)
+		}
+	}
+	if r.Mix.Seekers > 0 {
+		if err := r.newCaller(r.doors.Load().byNode[0]).buildIndexes(ctx); err != nil {
+			return fmt.Errorf("building the indexes: %w", err)
+		}
 	}
 	return nil
 }

@@ -53,17 +53,21 @@ func checkProjections(s *scenario) {
 		none := mustCall(m, recantpb.RecantClient.Get, &recantpb.GetRequest{Keys: keys, WithReadSet: true, NoValues: true, Grouping: recantpb.Grouping_GROUPING_PART})
 		want(some.Records, "||{}+|"+cut+"+")
 		want(none.Records, "absent|absent|+|+")
-		marked, err := readset.Decode(some.ReadSet)
-		var versions []*recantpb.Record
-		for _, ref := range marked.Refs {
-			versions = append(versions, &recantpb.Record{Key: ref.Key, Version: ref.Version})
+		wantMarks := func(set string, shown readset.Shown) {
+			marked, err := readset.Decode(set)
+			var versions []*recantpb.Record
+			for _, ref := range marked.Refs {
+				versions = append(versions, &recantpb.Record{Key: ref.Key, Version: ref.Version})
+			}
+			if err != nil || readset.OfRecords(versions) != whole.ReadSet {
+				t.Fatal("the read sets differ", err)
+			}
+			if !maps.Equal(marked.Shown, map[string]readset.Shown{keys[2]: shown, keys[3]: shown}) {
+				t.Fatalf("the read set marks %v as parts", marked.Shown)
+			}
 		}
-		if err != nil || readset.OfRecords(versions) != whole.ReadSet || none.ReadSet != whole.ReadSet {
-			t.Fatal("the read sets differ", err)
-		}
-		if !maps.Equal(marked.InPart, map[string]bool{keys[2]: true, keys[3]: true}) {
-			t.Fatalf("the read set marks %v as parts", marked.InPart)
-		}
+		wantMarks(some.ReadSet, readset.SomeFields)
+		wantMarks(none.ReadSet, readset.NoValue)
 		want(mustCall(m, recantpb.RecantClient.Get, &recantpb.GetRequest{Keys: keys[3:], Fields: fields}).Records, cut+"+")
 		want(mustCall(m, recantpb.RecantClient.Scan, &recantpb.ScanRequest{Prefix: "p/", Fields: fields}).Records, "{}+|"+cut+"+")
 

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -27,12 +29,15 @@ func withoutRisked(h *history.History) *history.History {
 	rest.Snapshots = slices.DeleteFunc(slices.Clone(h.Snapshots), func(s *history.Snapshot) bool { return atRisk(h, s.Call) })
 	rest.Audits = slices.DeleteFunc(slices.Clone(h.Audits), func(a *history.Audit) bool { return atRisk(h, a.Call) })
 	rest.Writes = slices.Clone(h.Writes)
-	repeats := map[*history.Call]bool{}
+	repeats, saved := map[*history.Call]bool{}, map[string][]byte{}
+	for _, c := range h.Ledger {
+		saved[c.Reason] = c.Value
+	}
 	for i, w := range h.Writes {
 		if !wasAtRisk(h, w) {
 			continue
 		}
-		doubted := *w
+		doubted := withRun(*w, saved[w.Request.Reason])
 		doubted.Attempts, rest.Writes[i] = slices.Clone(w.Attempts), &doubted
 		for n, a := range w.Attempts {
 			if atRisk(h, a.Call) || a.Err != nil && w.Txn != nil {
@@ -44,6 +49,24 @@ func withoutRisked(h *history.History) *history.History {
 	// The repeat of a torn transaction is invalid.
 	rest.Failures = slices.DeleteFunc(slices.Clone(h.Failures), func(f *history.Failure) bool { return repeats[f.Call] })
 	return &rest
+}
+
+// droppedRun reports whether a value is from a run of an update's function whose save was refused.
+func droppedRun(w *history.Write, value []byte) bool {
+	if w.Update == nil {
+		return false
+	}
+	_, dropped := w.Update.Dropped[string(value)]
+	return dropped
+}
+
+// withRun returns an update as if it had ended with the run whose value the ledger has.
+func withRun(w history.Write, value []byte) history.Write {
+	if droppedRun(&w, value) {
+		w.Request, w.Update = proto.CloneOf(w.Request), &history.Update{Given: w.Update.Dropped[string(value)]}
+		w.Request.Value = value
+	}
+	return w
 }
 
 func wasAtRisk(h *history.History, w *history.Write) bool {
@@ -87,11 +110,9 @@ func (c *checker) lostOnlyInGaps() {
 		for _, a := range w.Attempts {
 			accountFor(a.Call, []history.Row{{Key: w.Request.Key, Version: a.Version}})
 		}
-		if !wasAtRisk(c.told, w) || slices.ContainsFunc(w.Attempts, history.Attempt.MayHaveApplied) {
-			continue
-		}
 		for _, e := range c.byReason[w.Request.Reason] {
-			if !c.holds(c.unconfirmed(e)) {
+			refused := droppedRun(w, e.Value) || !slices.ContainsFunc(w.Attempts, history.Attempt.MayHaveApplied)
+			if refused && wasAtRisk(c.told, w) && !c.holds(c.unconfirmed(e)) {
 				c.failf("%s was refused (%v), and applied as %v, in none of the gaps %v", e.Reason, w.Attempts[0].Call, version(e.Version), c.Recovery.Gaps)
 			}
 		}
@@ -108,12 +129,13 @@ func (c *checker) tornListed() {
 		got[torn.Txn] = [2]int{int(torn.Kept), int(torn.Changes)}
 	}
 	for _, t := range c.Transactions {
-		if made := c.made(t.Writes); len(made) > 0 && len(made) < len(t.Writes) {
-			want[made[0].Txn] = [2]int{len(made), len(t.Writes)}
-			c.result.Checked++
+		for _, e := range c.made(t.Writes) {
+			if len(e.members) < len(t.Writes) {
+				want[e.Txn] = [2]int{len(e.members), len(t.Writes)}
+			}
 		}
 	}
-	if !maps.Equal(got, want) {
+	if c.result.Checked = len(want); !maps.Equal(got, want) {
 		c.failf("the torn transactions, with how many changes they kept of how many, are listed as %v, and are %v", got, want)
 	}
 }

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	pb "github.com/harbor-mutual/recant/recantpb"
@@ -25,8 +26,25 @@ func (s *scene) lose() *history.Recovery {
 	return s.Recovery
 }
 
+// saveDroppedRun adds an update that ran twice, of which the ledger has the first run. It returns a moment before that.
+func (s *scene) saveDroppedRun() time.Time {
+	before := s.now().At
+	s.update(nil, false)
+	w := s.writes[s.head("z")]
+	w.Update.Dropped, w.Request.Value = map[string][]byte{string(w.Request.Value): s.zEdit.Value}, []byte("{}")
+	return before
+}
+
 func TestARightRecoveryPasses(t *testing.T) {
-	requireRight(t, map[string]func(*scene){"a gap": func(s *scene) { s.lose() }})
+	requireRight(t, map[string]func(*scene){
+		"a gap": func(s *scene) { s.lose() },
+		"an update whose refused run survives": func(s *scene) {
+			safe := s.saveDroppedRun()
+			r := s.lose()
+			r.Safe, r.Gaps[0].After = safe, uint64(safe.UnixNano())
+			r.Review.List = append(r.Review.List, &pb.Conflict{Key: "z", State: pb.ConflictState_CONFLICT_STATE_OPEN})
+		},
+	})
 }
 
 func gapSpoilers() []spoiler {
@@ -38,6 +56,7 @@ func gapSpoilers() []spoiler {
 			s.writes[s.put("u", "ann", nil)].Attempts[0].Err = &pb.Error{Code: pb.Code_CODE_UNAVAILABLE}
 			s.lose().Safe = safe
 		}},
+		{"lost-only-in-gaps", "a refused run applied before the gap", func(s *scene) { safe := s.saveDroppedRun(); s.lose().Safe = safe }},
 		{"durable-writes", "a gap over what the survivor had", func(s *scene) { s.lose().Gaps[0].After, s.Ledger = 0, nil }},
 		{"atomic-transactions", "one that is torn outside the gap", func(s *scene) { s.lose().Gaps = nil }},
 		{"torn-listed", "a torn transaction that is not listed", func(s *scene) { s.lose().Torn = nil }},

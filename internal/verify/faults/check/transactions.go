@@ -24,14 +24,13 @@ func (l *ledger) made(writes []*history.Write) (made []*entry) {
 func (c *checker) atomicTransactions() {
 	for _, t := range c.Transactions {
 		made, first := c.made(t.Writes), t.Writes[0]
-		if len(made) == 0 {
-			continue
+		stranger := func(e *entry) bool { return !slices.Contains(made, e) }
+		wrong := func(e *entry) bool {
+			whole := len(e.members) == len(t.Writes) && e.members[0].Version == e.commit
+			return e.Txn == "" || !whole && !c.meetsGap(t, e.commit) || slices.ContainsFunc(e.members, stranger) ||
+				slices.ContainsFunc(first.Attempts, func(a history.Attempt) bool { return a.Err == nil && a.Txn != e.Txn && !atRisk(c.History, a.Call) })
 		}
-		id := made[0].Txn
-		whole := len(made) == len(t.Writes) && slices.ContainsFunc(made, func(e *entry) bool { return e.Version == e.commit })
-		one := id != "" && slices.Equal(made[0].members, slices.SortedFunc(slices.Values(made), inHistoryOrder)) &&
-			!slices.ContainsFunc(first.Attempts, func(a history.Attempt) bool { return a.Err == nil && a.Txn != id && !atRisk(c.History, a.Call) })
-		if !c.holds(one && (whole || c.meetsGap(t, made[0].commit))) {
+		if len(made) > 0 && !c.holds(!slices.ContainsFunc(made, wrong)) {
 			c.failf("the transaction of %s has %d writes and got %v; the ledger has %v", first.Request.Reason, len(t.Writes), first.Attempts, made)
 		}
 	}

@@ -109,6 +109,8 @@ type Update struct {
 	Given []byte
 	// Declined means that the function failed, and that the update returned that error.
 	Declined bool
+	// Dropped has the value that each earlier call returned, with the one that it was given.
+	Dropped map[string][]byte
 }
 
 // Attempt is one sending of a write. It has a Version or an Err.

@@ -42,10 +42,12 @@ func (c *caller) updateTogether(ctx context.Context, key string) {
 
 func (c *caller) update(ctx context.Context, key string) {
 	req := c.newWrite(pb.Op_OP_PUT, key, c.staffActor(), 0)
-	last, runs := new(history.Update), 0
+	last, runs := &history.Update{Dropped: map[string][]byte{}}, 0
 	change := func(value []byte) ([]byte, error) {
 		// Each run has a value of its own, so that one that was dropped and yet saved is found out.
-		runs++
+		if runs++; runs > 1 {
+			last.Dropped[string(req.Value)] = last.Given
+		}
 		last.Given, req.Value = bytes.Clone(value), fmt.Appendf(nil, `{"z":%q,"pad":"%d","a":""}`, req.Reason, runs)
 		if c.chance(20) {
 			return nil, errDeclined

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/harbor-mutual/recant/internal/base/fieldrange"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -43,7 +44,8 @@ func (q Query) request() (*recantpb.QueryRequest, error) {
 		return text
 	}
 	req := &recantpb.QueryRequest{
-		Index: q.Index, Equals: encode(q.Equals), From: encode(q.From), To: encode(q.To), AsOf: uint64(q.AsOf), Limit: q.Limit, Cursor: q.Cursor, Fields: q.Fields,
+		Index: q.Index, Equals: encode(q.Equals), From: fieldrange.Bound(encode(q.From)), To: fieldrange.Bound(encode(q.To)),
+		AsOf: uint64(q.AsOf), Limit: q.Limit, Cursor: q.Cursor, Fields: q.Fields,
 	}
 	if failure != nil {
 		return nil, recantpb.Invalidf("a query's value is not JSON: %v", failure)

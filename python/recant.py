@@ -28,7 +28,7 @@ import uuid
 import warnings
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from decimal import Context, Decimal, InvalidOperation
 from typing import Any, TypeVar
 
@@ -511,7 +511,25 @@ class Client:
 
     def get(self, key: str, *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Record:
         """Return a record, or raise an Error with the code "not_found". With fields, such as "address.city", its value has only those."""
-        return Record._of(self.call("GET", _record_path(key), query={"as_of": as_of, "field": _names(fields)}))
+        return self._get(key, as_of=as_of, field=_names(fields))
+
+    def _get(self, key: str, **query: Any) -> Record:
+        """A proxy may tidy a path into another key's. If it can have done so, the key is sent again in a body."""
+        untidy = not {"", ".", ".."}.isdisjoint(key.split("/"))
+        try:
+            reply = self.call("GET", _record_path(key), query=query)
+            if not untidy or reply.get("key") == key:
+                return Record._of(reply)
+        except Error as error:
+            if not untidy or error.code not in ("not_found", "forbidden", "invalid"):
+                raise
+        snapshot = self.read([key], as_of=query.get("as_of"), fields=query["field"])
+        record = replace(snapshot[0], read_set=snapshot.read_set)
+        if record.exists:
+            return record
+        absence = Error("not_found", f"there is no record {key!r}", record.version)
+        absence.open_conflicts, absence.read_set = record.open_conflicts, record.read_set
+        raise absence
 
     def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
         """Return records from one snapshot, in order, absent ones included: whole, with only some fields, or with no values."""
@@ -726,7 +744,7 @@ class Client:
 
     def _get_in_turn(self, key: str, turn_s: float, fields: list[str] | None) -> Record:
         try:
-            return Record._of(self.call("GET", _record_path(key), query={"turn_ms": int(1000 * turn_s), "field": fields}))
+            return self._get(key, turn_ms=int(1000 * turn_s), field=fields)
         except Error as error:
             if error.code != "invalid":  # as from a node of release 0.1.0
                 raise

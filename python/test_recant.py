@@ -6,6 +6,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import posixpath
 import pickle
 import socket
 import threading
@@ -43,14 +44,14 @@ Reply = tuple[int, dict[str, str], bytes]
 
 
 @contextlib.contextmanager
-def proxy(answer: Callable[[Callable[[], Reply]], Reply]) -> Iterator[str]:
+def proxy(answer: Callable[[Callable[[], Reply]], Reply], rewrite: Callable[[str], str] = str) -> Iterator[str]:
     """Yield the URL of a server that leaves each request to answer, which may call its argument to pass it on to a node."""
     class Handler(http.server.BaseHTTPRequestHandler):
         def handle_any(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
 
             def forward() -> Reply:
-                url = os.environ["RECANT_ADDR"].split(",")[0] + self.path
+                url = os.environ["RECANT_ADDR"].split(",")[0] + rewrite(self.path)
                 try:
                     response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
                         urllib.request.Request(url, body, dict(self.headers), method=self.command))
@@ -66,7 +67,7 @@ def proxy(answer: Callable[[Callable[[], Reply]], Reply]) -> Iterator[str]:
             self.end_headers()
             self.wfile.write(text)
 
-        do_PUT = do_POST = handle_any
+        do_GET = do_PUT = do_POST = handle_any
 
         def log_message(self, *_: Any) -> None:
             pass
@@ -117,6 +118,15 @@ class Calm(WithClient):
         self.client.edit(lambda edit: edit.put("mend/1", edit.get("mend/1").value - 5), resolves=rollback)
         self.client.transact(lambda tx: tx.put("mend/2", tx.get("mend/2").value - 5), resolves=rollback)
         self.assertEqual([(c["state"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [("resolved", 1)] * 2)
+
+    def test_a_proxy_that_tidies_paths_gives_no_other_record(self):
+        for key in ("tidy/a/b", "tidy/a//b", "tidy/c//d"):
+            self.client.put(key, key)
+        with proxy(lambda forward: forward(), lambda path: posixpath.normpath(path.replace("%2F", "/"))) as url:
+            behind = recant.Client([url], os.environ["RECANT_TOKEN"])
+            self.assertEqual([behind.get(key).value for key in ("tidy/a//b", "tidy/c//d")], ["tidy/a//b", "tidy/c//d"])
+            with self.assertRaisesRegex(recant.Error, "not_found"):
+                behind.get("tidy/x/../a/b")
 
     def test_an_older_whole_read_does_not_make_up_for_a_part(self):
         old = self.client.put("parted/1", {"n": 1})

@@ -23,7 +23,7 @@ import (
 
 // Query returns a page of the records whose field is in a range, by value and then by key, from one snapshot.
 func (s *Indexes) Query(ctx context.Context, by records.Author, req *recantpb.QueryRequest, reach Reach) (*recantpb.ScanResponse, error) {
-	whole := &recantpb.ScanRange{Equals: req.Equals, From: req.From, To: req.To}
+	whole := &recantpb.ScanRange{Equals: req.Equals, From: fieldrange.Bound(req.From), To: fieldrange.Bound(req.To)}
 	if err := fieldrange.Normalize(whole, true); err != nil {
 		return nil, err
 	}

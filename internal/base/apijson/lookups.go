@@ -3,6 +3,7 @@ package apijson
 import (
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/base/fieldrange"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -15,13 +16,7 @@ type fieldValues struct {
 
 // given takes a null for an absent field, as everywhere, unless it is what the lookup equals.
 func (v fieldValues) given() (equals, from, to []byte) {
-	unlessNull := func(value jsontext.Value) []byte {
-		if value.Kind() == 'n' {
-			return nil
-		}
-		return value
-	}
-	return v.Equals, unlessNull(v.From), unlessNull(v.To)
+	return v.Equals, fieldrange.Bound(v.From), fieldrange.Bound(v.To)
 }
 
 // DecodeQuery decodes a lookup.

@@ -87,6 +87,14 @@ func Normalize(s *recantpb.ScanRange, exact bool) error {
 	return nil
 }
 
+// Bound returns a range's bound as a caller gave it, or nil for a null, which leaves that end open.
+func Bound(given []byte) []byte {
+	if string(bytes.TrimSpace(given)) == "null" {
+		return nil
+	}
+	return given
+}
+
 func sameType(a, b string) bool {
 	low, high := jsondoc.TypeBounds(a)
 	return low <= b && b < high

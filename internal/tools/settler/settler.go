@@ -125,6 +125,8 @@ func (s *Settler) checkRow(row intake.Row) error {
 		return row.Err
 	case again:
 		return recantpb.Invalidf("%.100q has an earlier row too; keep one", w.Key)
+	case row.Together != "":
+		return recantpb.Invalidf(`rows are settled together only as their conflicts are linked; to obey "together", import the rows with "resolves"`)
 	case w.IfVersion == 0:
 		return recantpb.Invalidf(`the row needs "if_version"`)
 	}

@@ -173,11 +173,13 @@ func inBatches(rows iter.Seq2[intake.Row, error], keysOnce bool, send func([]Out
 		if err != nil {
 			break
 		}
-		if keysOnce && row.Err == nil && row.Write.Key != "" {
+		if row.Err == nil && row.Write.Key != "" {
 			hash := maphash.String(seed, row.Write.Key)
-			if first, repeated := lines[hash]; repeated {
+			if first, repeated := lines[hash]; repeated && keysOnce {
 				row.Err = recantpb.Invalidf("%.100q is on line %d too; to apply several rows to a key, use --replay", row.Write.Key, first)
-			} else {
+			} else if repeated {
+				row.Err = recantpb.Invalidf("%.100q is in a set on line %d, which is written last, so no later row may have it", row.Write.Key, first)
+			} else if keysOnce || row.Together != "" {
 				lines[hash] = row.Line
 			}
 		}

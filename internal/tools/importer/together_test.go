@@ -42,6 +42,12 @@ func TestASetFailsIfARecordHasSinceGotItsRowsValue(t *testing.T) {
 	wantLoad(t, c, own+rowOfSet("d", "2"), skipping, importer.Options{}, "unchanged written")
 }
 
+func TestAReplayPutsNoRowBeforeAnEarlierOneOfItsKey(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	later := `{"op":"put","key":"a","value":2,"overwrite":true}` + "\n"
+	wantLoad(t, c, rowOfSet("a", "1")+later+rowOfSet("a", "2"), intake.Options{Skipping: true}, importer.Options{Replay: true}, "invalid written invalid")
+}
+
 func TestASetThatNoTransactionCanHoldIsWrittenInSeveral(t *testing.T) {
 	const rows = 2500
 	var file strings.Builder

@@ -73,13 +73,15 @@ func (s *Source) BeginBackup(ctx context.Context, by records.Author, req *recant
 func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author, signRows bool) (*recantpb.BackupCut, error) {
 	var missed hlc.Timestamp
 	for notice := firstNotice; notice <= longestNotice; notice *= 2 {
+		open := s.router.Layout().Partitions
 		now, err := s.router.Now(ctx, layout.AllGroups(), by.After)
 		if err != nil {
 			return nil, err
 		}
 		cut := max(now, s.router.Clock().Now()).Add(notice)
 		cursors, begun, err := s.pinAll(ctx, layout, cut, missed)
-		if errors.Is(err, store.ErrMissed) {
+		// Until a partition is open, remembered refusals may have yet to follow their keys.
+		if errors.Is(err, store.ErrMissed) || err == nil && slices.ContainsFunc(begun.Partitions, func(prefix string) bool { return !open.Cover(prefix) }) {
 			missed = cut
 			continue
 		} else if err != nil {
@@ -91,7 +93,7 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 		checkpoint, err := s.notary.SignCut(ctx, layout, cut, *begun)
 		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
 	}
-	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
+	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it, or a partition is still being added")
 }
 
 // pinAll also returns what the checkpoint is to say of the groups at the cut.

@@ -35,6 +35,8 @@ type Checkpoint struct {
 	Backup *Backup        `json:"backup,omitzero"`
 	// Gaps are all that the cluster knew of.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// LogEnds, in a backup's since format 4, are the parts of those whose changes are listed for review.
+	LogEnds []Gap `json:"log_ends,omitempty"`
 	// Partitions, in a backup's, are those that any group had at the cut, or all had claimed. No other group had a key that they move.
 	Partitions recantpb.Partitions `json:"partitions,omitempty"`
 }
@@ -193,6 +195,9 @@ func (n *Notary) extendToKept(ctx context.Context, caller string, g cluster.Grou
 // SignCut signs a checkpoint of the chains that the replicas keep at a cut, without reading history.
 // It shows any later alteration, but cannot say where in a group that is. begun has what only a backup's says.
 func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, begun Checkpoint) ([]byte, error) {
+	if layout.ActiveFormat() >= cluster.Format4 {
+		begun.LogEnds = signedGaps(cluster.GapProtos(layout.AllLogEnds()))
+	}
 	return n.signChains(ctx, layout, cut, begun, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		kept, err := n.watch.majorityChain(ctx, g, cut)
 		return Chain{{UpTo: Stamp(cut), Chain: Hash(kept)}}, err

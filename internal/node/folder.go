@@ -53,9 +53,9 @@ type InitOptions struct {
 	Cut time.Time
 	// Origin is what a restored cluster is to put on record.
 	Origin *Origin
-	// Gaps and Partitions are those of a restored history.
-	Gaps       []cluster.Gap
-	Partitions []string
+	// Gaps, LogEnds and Partitions are those of a restored history.
+	Gaps, LogEnds []cluster.Gap
+	Partitions    []string
 }
 
 // InitFunc is Init, or something that stands in for it, as a restore does.
@@ -70,7 +70,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
 		return nil, "", err
 	}
-	layout.Partitions = o.Partitions
+	layout.Partitions, layout.LogEnds = o.Partitions, o.LogEnds
 	if layout.Inherit(o.Gaps); o.Ranges != nil {
 		layout.Ranges = o.Ranges
 	}

@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
@@ -34,6 +37,35 @@ func (g Gap) HasShard(shard uint32) bool { return g.FirstShard <= shard && shard
 
 // Spans reports whether a version lies in the gap's span.
 func (g Gap) Spans(version hlc.Timestamp) bool { return g.After < version && version <= g.UpTo }
+
+// LogEndIn returns the part of a gap whose surviving changes are the end of the log that a recovery went on from,
+// and were not known to be committed. It returns the zero Gap, which spans nothing, if there is none.
+func (l *Layout) LogEndIn(gap Gap) Gap {
+	sameEnd := func(end Gap) bool { end.After = gap.After; return end == gap }
+	if i := slices.IndexFunc(l.LogEnds, sameEnd); i >= 0 {
+		gap.After = max(gap.After, l.LogEnds[i].After)
+		return gap
+	}
+	var former uint64
+	for _, r := range l.Recoveries {
+		if r.At == gap.UpTo && r.Epoch == l.EpochAfter(former) { // or else it covers a time in which another side served
+			return gap
+		}
+		former = r.Epoch
+	}
+	return Gap{}
+}
+
+// AllLogEnds returns the LogEnds of a cluster that is restored from this one.
+func (l *Layout) AllLogEnds() (ends []Gap) {
+	for _, gap := range l.Gaps {
+		if end := l.LogEndIn(gap); end != (Gap{}) {
+			ends = append(ends, end)
+		}
+	}
+	slices.SortStableFunc(ends, func(a, b Gap) int { return cmp.Compare(a.After, b.After) }) // the widest is found first
+	return ends
+}
 
 // LastRecovery returns the zero Recovery if there has been none.
 func (l *Layout) LastRecovery() Recovery {

@@ -112,6 +112,9 @@ type Layout struct {
 	InheritedGaps int `json:"inherited_gaps,omitempty"`
 	// InheritedEpochs is the highest of those epochs. The first recovery takes the next number. Before format 4 it is zero.
 	InheritedEpochs uint64 `json:"inherited_epochs,omitempty"`
+	// LogEnds, since format 4, has the spans of unconfirmed changes that Recoveries do not show: those in inherited gaps, and in
+	// the wider gaps of a recovery that went back to fenced disks. Like Recoveries, it changes only with the epoch.
+	LogEnds []Gap `json:"log_ends,omitempty"`
 	// Branches and BranchTerm are left by vouches in format 2, and are only passed on.
 	Branches   Branches `json:"branches,omitempty"`
 	BranchTerm uint64   `json:"branch_term,omitempty"`

@@ -39,6 +39,7 @@ func Make(order Order, reports []Report) (*Plan, error) {
 		}
 	}
 	var lines []*line
+	var unconfirmed []Group
 	for _, r := range s.layout.Ranges {
 		l, err := s.lineOf(r)
 		if err != nil {
@@ -46,6 +47,9 @@ func Make(order Order, reports []Report) (*Plan, error) {
 		}
 		g := l.judge()
 		if p.From != p.After {
+			if g.Verdict == Gap {
+				unconfirmed = append(unconfirmed, g)
+			}
 			g.Verdict, g.Why, g.Trusted = Gap, "the writes of epoch "+p.After.Describe()+" are given up", nil
 			for _, r := range reports { // the old disks may have run on beside that epoch, and may have yet to hear of it
 				if g.Since = min(g.Since, PartedAt(r.Layout, p.From.Number())); r.FencedBy != "" {
@@ -58,6 +62,12 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	if p.Layout, err = s.nextLayout(lines, p.Groups); err != nil {
 		return nil, err
 	}
+	// Only in format 4 can the repair go on without a record that no disk has.
+	if slices.ContainsFunc(p.Groups, func(g Group) bool { return g.Lacks != 0 }) &&
+		!slices.ContainsFunc(s.reports, func(r Report) bool { return r.NewestFormat < cluster.Format4 }) {
+		p.Layout.Format = max(p.Layout.Format, cluster.Format4)
+		p.Layout.ReserveInheritedEpochs()
+	}
 	p.Skipped = p.Layout.EpochAfter(p.After.Number()) - p.After.Number() - 1
 	p.Layout.Epoch = string(p.Epoch())
 	p.Layout.Recoveries = append(slices.Clip(p.Layout.Recoveries),
@@ -65,6 +75,11 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	for _, g := range p.Groups {
 		if g.Verdict == Gap {
 			p.Layout.Gaps = append(slices.Clip(p.Layout.Gaps), p.GapOf(g))
+		}
+	}
+	for _, g := range unconfirmed {
+		if p.Layout.ActiveFormat() >= cluster.Format4 {
+			p.Layout.LogEnds = append(slices.Clip(p.Layout.LogEnds), p.GapOf(g))
 		}
 	}
 	return p, nil

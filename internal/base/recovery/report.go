@@ -29,6 +29,8 @@ type Report struct {
 	Nonce   uint64   `json:"nonce,omitempty"`
 	// Latest is at least the node's time, and every stamp in its logs and its sign-in policy.
 	Latest hlc.Timestamp `json:"latest"`
+	// NewestFormat is its build's. Release 0.3.0 neither gives nor reads it.
+	NewestFormat cluster.Format `json:"newest_format,omitempty"`
 	// SignIn is its copy of the sign-in policy, which Make does not read.
 	SignIn json.RawMessage `json:"sign_in,omitempty"`
 	// Layout is the newest that the node knows.

@@ -71,7 +71,7 @@ func (k *Keeper) Commit(ctx context.Context, node cluster.NodeID, plan *recovery
 func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 	replicas, latest, err := k.Host.Outline(k.ctx)
 	r := recovery.Report{
-		Node: k.Host.Self, Epoch: k.dataEpoch, Nonce: nonce,
+		Node: k.Host.Self, Epoch: k.dataEpoch, Nonce: nonce, NewestFormat: cluster.Supported.Newest,
 		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Logged: k.Control.Logged(k.ctx), Replicas: replicas,
 	}
 	for _, z := range k.Folder.state.Freezes {

@@ -12,7 +12,7 @@ import (
 // All of a transaction's changes go by its decision.
 func Unconfirmed(layout *cluster.Layout, gaps []cluster.Gap, c *change.Change) bool {
 	return slices.ContainsFunc(gaps, func(gap cluster.Gap) bool {
-		return gap.Spans(c.Commit()) && endsSurvivingLog(layout, gap) && gap.HasShard(decidingShard(layout, c))
+		return gap.Spans(c.Commit()) && layout.LogEndIn(gap).Spans(c.Commit()) && gap.HasShard(decidingShard(layout, c))
 	})
 }
 
@@ -21,16 +21,4 @@ func decidingShard(layout *cluster.Layout, c *change.Change) uint32 {
 		return c.Txn.Shard
 	}
 	return layout.ShardOf(c.Key)
-}
-
-// endsSurvivingLog is false of a gap that covers a time in which another side served, and was then given up.
-func endsSurvivingLog(layout *cluster.Layout, gap cluster.Gap) bool {
-	var former uint64
-	for _, r := range layout.Recoveries {
-		if r.At == gap.UpTo {
-			return r.Epoch == layout.EpochAfter(former)
-		}
-		former = r.Epoch
-	}
-	return false
 }

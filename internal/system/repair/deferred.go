@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -39,7 +38,7 @@ func (s *Shards) readDeferrals(ctx context.Context) (deferrals, error) {
 
 // deferUnreadable notes the records that the steps could not read. One that an earlier recovery has deferred keeps its stamp.
 func (s *Shards) deferUnreadable(ctx context.Context) error {
-	if len(s.unreadable) == 0 || s.Layout.ActiveFormat() < cluster.Format4 {
+	if len(s.unreadable) == 0 {
 		return nil
 	}
 	earlier, err := s.readDeferrals(ctx)

@@ -28,6 +28,7 @@ import (
 const pageRecords, pageBytes = 256, 4 << 20
 
 // unreadablePatience is how long a repair waits for a record to heal. One that no replica has must not keep every shard shut.
+// Before format 4 it cannot be deferred, so the repair waits on. A plan that knows of such a lack raises the format.
 const unreadablePatience = time.Minute
 
 // calls reach a group that awaits its repair, and so takes no others.
@@ -151,7 +152,7 @@ func (s *Shards) visitReadable(page []*recantpb.Record, visit func(page []*recan
 		if r.Error == nil {
 			continue
 		}
-		if s.unreadable[r.Key] = true; time.Since(s.since) < unreadablePatience {
+		if s.unreadable[r.Key] = true; time.Since(s.since) < unreadablePatience || s.Layout.ActiveFormat() < cluster.Format4 {
 			return r.Error
 		}
 	}

@@ -1,12 +1,10 @@
 package repair
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -27,9 +25,7 @@ func TestAGapCountsUntilItsRecoveryIsRepaired(t *testing.T) {
 func TestBeforeTheFinalizeAnUnreadableRecordIsStillMended(t *testing.T) {
 	shards := &Shards{Layout: &cluster.Layout{Format: cluster.Format3}, unreadable: map[string]bool{}}
 	page := []*recantpb.Record{{Key: "_rollback/rb-1", Error: recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "it is healing")}}
-	var broken error
-	if shards.visitReadable(page, nil) == nil && shards.deferUnreadable(t.Context()) == nil { // with no calls, it can have noted nothing
-		broken = errors.New("the repair neither waits for the record nor notes it")
+	if shards.visitReadable(page, nil) == nil {
+		t.Error("the repair does not wait for the record, and has nowhere to note it")
 	}
-	knownbug.Shows(t, "unreadable-record-skipped-before-finalize", broken)
 }

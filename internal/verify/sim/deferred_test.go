@@ -28,13 +28,36 @@ func (s *scenario) applyUntilDone(via *machine, plan *recantpb.RecoveryPlan) {
 	}
 }
 
+// inEitherFormat also runs a test on a cluster whose upgrade from format 3 has yet to be finalized.
+func inEitherFormat(t *testing.T, sh shape, test func(t *testing.T, s *scenario, finalized bool)) {
+	supported := cluster.Supported
+	t.Cleanup(func() { cluster.Supported = supported })
+	for _, format := range []cluster.Format{cluster.Format3, supported.Newest} {
+		t.Run(fmt.Sprint("format", format), func(t *testing.T) {
+			cluster.Supported.Newest = format
+			simulate(t, sh, func(w *world) {
+				s := &scenario{world: w}
+				if format != supported.Newest {
+					for _, m := range s.machines {
+						m.stop()
+						m.wait()
+					}
+					cluster.Supported = supported
+					startAll(s.machines...)
+					s.awaitHealth()
+				}
+				s.write(w.machines[0], 3)
+				test(w.t, s, format == supported.Newest)
+			})
+		})
+	}
+}
+
 func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 	slow.Test(t)
 	sh := archiveShape()
 	sh.groups, sh.keptLogBytes = 1, 0
-	simulate(t, sh, func(w *world) {
-		s := &scenario{world: w}
-		s.write(w.machines[0], 3)
+	inEitherFormat(t, sh, func(t *testing.T, s *scenario, _ bool) {
 		token := s.issue("leaked", time.Hour)
 		s.mustRevoke(s.machines[0], "leaked")
 		answer(s, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: true})
@@ -85,9 +108,7 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 	slow.Test(t)
 	sh := archiveShape()
 	sh.nodes, sh.groups, sh.keptLogBytes = 6, 2, 0
-	simulate(t, sh, func(w *world) {
-		s := &scenario{world: w}
-		s.write(w.machines[0], 3)
+	inEitherFormat(t, sh, func(t *testing.T, s *scenario, finalized bool) {
 		status, hurt := s.awaitRest(), int(s.layout.GroupOf("_recovery/1"))
 		losers, home := holders(status.Groups[hurt], s.machines), holders(status.Groups[1-hurt], s.machines)
 		s.machines = slices.Concat(home, losers)
@@ -105,7 +126,12 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 		time.Sleep(10 * time.Second)
 		plan := answer(s, api.PlanRecovery, &recantpb.PlanRecoveryRequest{})
 		struck := home[2].atSync(epochDraft, 3, 15, home[2].killAtOnce)
-		s.applyUntilDone(home[0], plan)
+		if finalized {
+			s.applyUntilDone(home[0], plan)
+		} else { // there is nowhere to note the record, so the repair waits for it
+			_, _ = call(home[0], api.Recover, &recantpb.RecoverRequest{Plan: plan.Id, AcceptLoss: true})
+			time.Sleep(2 * time.Minute)
+		}
 		<-struck
 		if got, err := call(home[0], api.GetRollback, &recantpb.GetRollbackRequest{Id: id}); err == nil {
 			t.Fatalf("no running replica should have the record: %v", got)
@@ -113,7 +139,9 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 		for _, m := range home {
 			m.disk.Trap(nil)
 		}
-		home[2].start()
+		if home[2].start(); !finalized {
+			s.applyUntilDone(home[0], plan)
+		}
 		s.await(func() error {
 			got, err := call(home[0], api.GetRollback, &recantpb.GetRollbackRequest{Id: id})
 			if err == nil && got.State != recantpb.RollbackState_ROLLBACK_STATE_PAUSED {

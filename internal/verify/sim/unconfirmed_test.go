@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -43,5 +45,62 @@ func TestARefusedWriteThatARecoveryCommitsIsListed(t *testing.T) {
 			t.Errorf("a restore has left %v, %v", record, err)
 		}
 		s.requireConflicts(id, built.Key)
+	})
+}
+
+func TestGoingBackToAFencedDiskListsTheEndOfItsLog(t *testing.T) {
+	slow.Test(t)
+	simulate(t, oneGroup(3), func(w *world) {
+		s := &scenario{world: w}
+		left, others := s.roles()
+		s.write(left, 3)
+		others[1].stop()
+		s.write(left, 3) // for which it keeps its data once it is fenced
+		time.Sleep(time.Second)
+		heal := s.isolate(left)
+		put(left, &recantpb.Write{Key: "seat/1", Value: valueOf("ann")})
+		s.destroy(others[0])
+		left.kill()
+		heal()
+		others[1].start()
+		others = append(s.standIn(others[1], others[0]), others[1])
+		s.recoverWithLoss(others[1])
+		left.start()
+		s.await(func() error {
+			if left.salvage() == "" {
+				return errors.New("the old leader should be fenced")
+			}
+			return nil
+		})
+		giveUpHistoryOf(others...)
+		s.recoverWithLoss(others[0])
+		s.awaitRollback("rb-recovery-2")
+		s.requireConflicts("rb-recovery-2", "seat/1")
+		s.restoreAll(s.backUpVia(left), 2)
+		s.requireListedForItself("rb-recovery-2", "seat/1")
+	})
+}
+
+func (s *scenario) requireListedForItself(id, key string) {
+	s.t.Helper()
+	s.requireConflicts(id, key)
+	if steps := answer(s, api.GetConflictPath, &recantpb.GetConflictPathRequest{Id: id, Key: key}).Steps; len(steps) != 1 {
+		s.t.Errorf("the path is %v", steps)
+	}
+}
+
+func TestARestoredClusterStillListsTheEndOfASurvivingLog(t *testing.T) {
+	simulate(t, oneGroup(3), func(w *world) {
+		s := &scenario{world: w}
+		left, others := s.roles()
+		s.write(left, 3)
+		time.Sleep(time.Second)
+		s.destroy(others...)
+		put(left, &recantpb.Write{Key: "seat/1", Value: valueOf("ann"), Reads: s.acked[:1]})
+		s.standIn(left, others...)
+		s.recoverWithLoss(left)
+		s.restoreAll(s.backUpVia(left), 2)
+		s.awaitRollback("rb-recovery-1")
+		s.requireListedForItself("rb-recovery-1", "seat/1")
 	})
 }

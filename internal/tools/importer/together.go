@@ -14,6 +14,9 @@ func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outc
 	trial := o
 	trial.DryRun, trial.Replay = true, false
 	trial.apply(ctx, c, set)
+	for _, row := range pick(set, func(row *Outcome) bool { return row.Write.Resolves != "" && row.found.Version == row.Write.IfVersion }) {
+		row.Unchanged = false // its conflict is still to be settled
+	}
 	if len(pick(set, (*Outcome).pending)) > 0 {
 		recheckUnchanged(ctx, c, set)
 	}

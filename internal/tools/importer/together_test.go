@@ -1,9 +1,11 @@
 package importer_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
@@ -62,4 +64,20 @@ func TestARowThatCannotBeReadMayBelongToAnySet(t *testing.T) {
 	file := rowOfSet("a", "1") + `{"op":"put","key":"b","val` + "\n" + rowOfSet("alone", "")
 	wantLoad(t, c, file, intake.Options{Skipping: true}, importer.Options{}, "invalid written invalid")
 	wantValueOfA(t, c, "")
+}
+
+func TestASetsRowSettlesItsConflictThoughItKeepsTheValue(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	bad, err := c.Put(t.Context(), client.Write{Key: "rate", Value: []byte("9"), Run: "bad"})
+	built, putErr := c.Put(t.Context(), client.Write{Key: "a", Value: []byte("1"), Reads: []client.Ref{{Key: "rate", Version: bad}}})
+	undo, undoErr := c.Service().CreateRollback(t.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "bad"}})
+	for err = errors.Join(err, putErr, undoErr); err == nil && undo.State != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE; time.Sleep(5 * time.Millisecond) {
+		undo, err = c.Service().GetRollback(t.Context(), &recantpb.GetRollbackRequest{Id: undo.Id})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	row := fmt.Sprintf(`{"op":"put","key":"a","value":1,"if_version":"%s","resolves":%q,"together":"1"}`, built, undo.Id)
+	wantLoad(t, c, row, intake.Options{}, importer.Options{}, "written")
+	wantLoad(t, c, row, intake.Options{}, importer.Options{}, "unchanged")
 }

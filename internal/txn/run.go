@@ -236,7 +236,7 @@ func (r *run) prepare(a *txnpb.Attempt, parts []part) (vote *Vote, locked []part
 }
 
 func join(vote, other *Vote) {
-	if vote.Refusal == nil {
+	if vote.Refusal == nil || isTorn(other.Refusal) { // any other refusal would say that nothing was written
 		vote.Refusal = other.Refusal
 	}
 	vote.Reads, vote.Bytes, vote.After = append(vote.Reads, other.Reads...), vote.Bytes+other.Bytes, max(vote.After, other.After)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -202,9 +203,15 @@ func attemptOf(l *locks.Lock) (*txnpb.Attempt, error) {
 	return a, strict.Unmarshal([]byte(l.Note), a)
 }
 
+const tornOpening = "this request committed as the transaction "
+
+func isTorn(refusal *recantpb.Error) bool {
+	return strings.HasPrefix(refusal.GetMessage(), tornOpening)
+}
+
 // Torn is the last answer to the repeats of a transaction of which a recovery has lost a part.
 func Torn(id change.TxnID) *recantpb.Error {
-	return recantpb.Invalidf("this request committed as the transaction %s, and a recovery has since lost some of its writes in a gap; "+
+	return recantpb.Invalidf(tornOpening+"%s, and a recovery has since lost some of its writes in a gap; "+
 		"audit that transaction to see which are left, and mend the others under a new idempotency key", id)
 }
 

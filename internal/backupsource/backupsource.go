@@ -43,10 +43,11 @@ const (
 
 // Source serves backups.
 type Source struct {
-	router *route.Router
-	host   *replica.Host
-	notary *evidence.Notary
-	held   *holdings
+	router   *route.Router
+	host     *replica.Host
+	notary   *evidence.Notary
+	held     *holdings
+	outcomes *records.Mover
 
 	pin     *route.Method[*sourcepb.Position, *sourcepb.Position]
 	rows    *route.Method[*sourcepb.Position, *sourcepb.Rows]
@@ -54,8 +55,8 @@ type Source struct {
 }
 
 // New registers the backup methods with a router. Close must be called before the store is closed.
-func New(rt *route.Router, host *replica.Host, notary *evidence.Notary) *Source {
-	s := &Source{router: rt, host: host, notary: notary, held: newHoldings()}
+func New(rt *route.Router, host *replica.Host, notary *evidence.Notary, outcomes *records.Mover) *Source {
+	s := &Source{router: rt, host: host, notary: notary, held: newHoldings(), outcomes: outcomes}
 	s.pin = route.Register(rt, "backup.Pin", route.Leader, s.servePin) // a follower may lag past any notice
 	s.rows = route.Register(rt, "backup.Rows", route.AnyReplica, s.serveRows)
 	s.history = route.Register(rt, "backup.History", route.AnyReplica, s.serveHistory)
@@ -72,16 +73,18 @@ func (s *Source) BeginBackup(ctx context.Context, by records.Author, req *recant
 
 func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.Author, signRows bool) (*recantpb.BackupCut, error) {
 	var missed hlc.Timestamp
+	moved := layout.Partitions
 	for notice := firstNotice; notice <= longestNotice; notice *= 2 {
-		open := s.router.Layout().Partitions
 		now, err := s.router.Now(ctx, layout.AllGroups(), by.After)
 		if err != nil {
 			return nil, err
 		}
 		cut := max(now, s.router.Clock().Now()).Add(notice)
 		cursors, begun, err := s.pinAll(ctx, layout, cut, missed)
-		// Until a partition is open, remembered refusals may have yet to follow their keys.
-		if errors.Is(err, store.ErrMissed) || err == nil && slices.ContainsFunc(begun.Partitions, func(prefix string) bool { return !open.Cover(prefix) }) {
+		if err == nil {
+			err = s.moveOutcomes(ctx, begun.Partitions, &moved)
+		}
+		if errors.Is(err, store.ErrMissed) {
 			missed = cut
 			continue
 		} else if err != nil {
@@ -93,7 +96,18 @@ func (s *Source) begin(ctx context.Context, layout *cluster.Layout, by records.A
 		checkpoint, err := s.notary.SignCut(ctx, layout, cut, *begun)
 		return &recantpb.BackupCut{Checkpoint: checkpoint, RowCursors: cursors}, err
 	}
-	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it, or a partition is still being added")
+	return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the shards could not all be told of a cut before they had passed it")
+}
+
+// moveOutcomes gives a cut up if it has a partition that is still being added, as remembered refusals may
+// have yet to follow their keys. It moves them for the next cut, since the declaration itself may be held up.
+func (s *Source) moveOutcomes(ctx context.Context, atCut recantpb.Partitions, moved *recantpb.Partitions) error {
+	added := slices.DeleteFunc(slices.Clone(atCut), moved.Cover)
+	if len(added) == 0 {
+		return nil
+	}
+	*moved = atCut
+	return cmp.Or(s.outcomes.Move(ctx, added), store.ErrMissed)
 }
 
 // pinAll also returns what the checkpoint is to say of the groups at the cut.

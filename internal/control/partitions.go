@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/control/partition"
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -24,6 +25,9 @@ func (c *Control) Partitions(ctx context.Context) (recantpb.Partitions, error) {
 	layout, err := c.ask(ctx, &wire.Amendment{})
 	return layout.Partitions, changedNothing(err)
 }
+
+// Mover returns the one that declarations use.
+func (c *Control) Mover() *records.Mover { return c.partitions.Outcomes }
 
 // DeclarePartition returns once a prefix is partitioned. Neither that nor a refusal can be undone, so it needs no idempotency key.
 func (c *Control) DeclarePartition(ctx context.Context, prefix string) (recantpb.Partitions, error) {

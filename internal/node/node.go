@@ -211,7 +211,6 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		return err
 	}
 	notary := evidence.NewNotary(signer, n.watch)
-	n.backups = backupsource.New(n.router, n.host, notary)
 	recs := records.New(n.router, background, txn.NewHub(n.router, n.host))
 	n.records = recs
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
@@ -220,6 +219,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.signIn = signin.New(n.tokens, n.router, n.host, recs, n.policyCopy(), n.metrics, n.Log)
 	n.host.OnLead(recs.ExpireOutcomes)
 	n.control = control.New(n.router, n.host, n.identity, recs)
+	n.backups = backupsource.New(n.router, n.host, notary, n.control.Mover())
 	n.host.OnLeadControl(n.control.ExpireRequests)
 	keeping.Host, keeping.Router, keeping.Control, keeping.SignIn = n.host, n.router, n.control, n.signIn
 	if n.keeper, err = epoch.New(keeping); err != nil {

@@ -28,7 +28,7 @@ func NewMover(rt *route.Router) *Mover {
 	return m
 }
 
-// Move must run while every group lists the partitions, and none takes writes under them yet. It can be repeated.
+// Move must run while every group lists the partitions, and none takes writes under them yet. It can be repeated, and an earlier run does no harm.
 func (m *Mover) Move(ctx context.Context, added recantpb.Partitions) error {
 	if len(added) == 0 || m.router.Layout().ActiveFormat() < cluster.Format4 {
 		return nil

@@ -29,7 +29,7 @@ import (
 // Groups calls every group.
 type Groups struct {
 	look, claim, settle *route.Method[*wire.PartitionStep, *wire.PartitionState]
-	outcomes            *records.Mover
+	Outcomes            *records.Mover
 }
 
 // New registers the methods with a router.
@@ -38,7 +38,7 @@ func New(rt *route.Router) *Groups {
 		look:     register(rt, "partition.Look", look),
 		claim:    register(rt, "partition.Claim", claim),
 		settle:   register(rt, "partition.Settle", settle),
-		outcomes: records.NewMover(rt),
+		Outcomes: records.NewMover(rt),
 	}
 }
 
@@ -114,7 +114,7 @@ func (g *Groups) Agree(ctx context.Context, d cluster.Declaration, open recantpb
 	if _, err := g.settle.CallEvery(ctx, &wire.PartitionStep{At: uint64(d.At), Partitions: known}); err != nil {
 		return nil, err
 	}
-	return known, g.outcomes.Move(ctx, slices.DeleteFunc(slices.Clone(known), open.Cover))
+	return known, g.Outcomes.Move(ctx, slices.DeleteFunc(slices.Clone(known), open.Cover))
 }
 
 // Repair gives each group the partitions that the layout or any other has kept through a recovery. It

@@ -5,4 +5,4 @@
 - **Cause:** The group with the kept member [refused the repeat as torn](torn-transaction-repeat-goes-wrong.md), but the votes were joined to the first refusal.
 - **Fix:** That refusal outranks any other.
 - **Cost:** None.
-- **Test:** `TestNoOtherRefusalHidesThatATransactionIsTorn`, in internal/verify/sim.
+- **Test:** `txn.TestNoOtherRefusalHidesThatATransactionIsTorn`.

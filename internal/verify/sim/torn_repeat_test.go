@@ -31,15 +31,3 @@ func TestTheRepeatOfATornTransactionIsRefusedForGood(t *testing.T) {
 		}
 	})
 }
-
-func TestNoOtherRefusalHidesThatATransactionIsTorn(t *testing.T) {
-	runRevival(t, func(r *lossAhead) {
-		req := &recantpb.TransactRequest{IdempotencyKey: []byte("pay"), Writes: jobsWrites(r.keyIn(0, "a/"), r.keyIn(r.apart, "b/"))}
-		req.Writes[0].Overwrite = false
-		r.whileAway(func() { answer(r.scenario, api.Transact, req) })
-		r.overwrite("ann", req.Writes[0].Key, "2")
-		if reply, err := call(r.machines[0], api.Transact, req); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
-			t.Errorf("a repeat gives %v, %v", reply, err)
-		}
-	})
-}

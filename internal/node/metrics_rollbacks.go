@@ -16,7 +16,7 @@ import (
 const surveyGap, surveyLimit = 2 * time.Second, time.Minute
 
 var (
-	rollbackStalled = prometheus.NewDesc("recant_rollback_stalled_seconds", "How long a rollback that is planning or running has been seen to make no progress.", []string{"rollback"}, nil)
+	rollbackStalled = prometheus.NewDesc("recant_rollback_stalled_seconds", "How long a rollback that is planning, running or behind has been seen to make no progress.", []string{"rollback"}, nil)
 	conflictsOpen   = prometheus.NewDesc("recant_conflicts_open", "Conflicts that a rollback has left, and that nobody has resolved.", []string{"rollback"}, nil)
 )
 
@@ -49,7 +49,7 @@ type progress struct {
 func progressOf(r *recantpb.Rollback) progress {
 	c := r.GetCounts()
 	p := progress{r.State, c.GetTargets(), c.GetKeys(), c.GetDerived(), r.GetTracing().GetChangesFound(), uint64(r.ShardsDone), 0}
-	if r.ShardsDone == r.Shards { // until then the trace follows the present, even if no key is being decided
+	if r.ShardsDone == r.Shards || r.Behind { // until then the trace follows the present, even if no key is being decided
 		p.end = r.TracedTo
 	}
 	return p
@@ -59,12 +59,17 @@ func (s survey) next(rollbacks []*recantpb.Rollback, now time.Time) survey {
 	next := survey{}
 	for _, r := range rollbacks {
 		var entry surveyed
-		switch r.State {
-		case recantpb.RollbackState_ROLLBACK_STATE_PLANNING, recantpb.RollbackState_ROLLBACK_STATE_RUNNING:
-			if entry = (surveyed{since: now, progress: progressOf(r)}); s[r.Id].progress == entry.progress {
-				entry.since = s[r.Id].since
-			}
-		case recantpb.RollbackState_ROLLBACK_STATE_PLANNED: // its conflicts are only foreseen
+		atWork := surveyed{since: now, progress: progressOf(r)}
+		if s[r.Id].progress == atWork.progress {
+			atWork.since = s[r.Id].since
+		}
+		switch {
+		case r.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNING, r.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING:
+			entry = atWork
+		case r.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNED: // its conflicts are only foreseen
+		case r.Behind: // a count that is too low must not end an alert
+			entry = atWork
+			entry.open = max(r.GetCounts().GetOpen(), s[r.Id].open)
 		default:
 			entry.open = r.GetCounts().GetOpen()
 		}
@@ -141,9 +146,10 @@ func (m *rollbackMetrics) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	for id, r := range *seen {
-		if r.since.IsZero() {
+		if r.open > 0 {
 			out <- gaugeOf(conflictsOpen, float64(r.open), id)
-		} else {
+		}
+		if !r.since.IsZero() {
 			out <- gaugeOf(rollbackStalled, time.Since(r.since).Seconds(), id)
 		}
 	}

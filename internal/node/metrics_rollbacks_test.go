@@ -43,6 +43,16 @@ func TestARollbackIsStalledWhileNothingButItsTraceMoves(t *testing.T) {
 	}
 }
 
+func TestARollbackThatIsBehindKeepsItsCountAndCanStall(t *testing.T) {
+	r := &recantpb.Rollback{Id: "r", State: recantpb.RollbackState_ROLLBACK_STATE_COMPLETE, Behind: true}
+	seen := survey{"r": {open: 100}}
+	for look := range int64(2) {
+		if seen = seen.next([]*recantpb.Rollback{r}, time.Unix(look, 0)); seen["r"].open != 100 || seen["r"].since.Unix() != 0 {
+			t.Errorf("at look %d it is reported as %v", look, seen["r"])
+		}
+	}
+}
+
 func TestARollbackThatCannotBeAskedAboutCountsAsStalled(t *testing.T) {
 	rules, err := os.ReadFile("../../packaging/alerts.yml")
 	if err != nil {

@@ -31,7 +31,7 @@ func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *rec
 		return nil, err
 	}
 	behind := false
-	if rec.State != record.Planning && rec.State != record.Running && !rec.Abandoned {
+	if isAtRest(rec) {
 		brief, cancel := context.WithTimeout(ctx, statusPatience)
 		defer cancel()
 		if err := s.trace.Glance(brief, rec, by.After); err != nil {
@@ -41,13 +41,21 @@ func (s *Rollbacks) GetRollback(ctx context.Context, by records.Author, req *rec
 	}
 	status, err := s.status(ctx, rec)
 	if err == nil && behind {
-		status.Behind = true
-		status.Warnings = warnings.Of(status)
+		markBehind(status)
 	}
 	return status, err
 }
 
-// ListRollbacks returns a page of statuses, newest first, with each trace as it stands.
+func isAtRest(rec *record.Record) bool {
+	return rec.State != record.Planning && rec.State != record.Running && !rec.Abandoned
+}
+
+func markBehind(status *recantpb.Rollback) {
+	status.Behind = true
+	status.Warnings = warnings.Of(status)
+}
+
+// ListRollbacks returns a page of statuses, newest first, with each trace as it stands. One that has much left to read is behind.
 func (s *Rollbacks) ListRollbacks(ctx context.Context, by records.Author, req *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
 	page, next, err := system.NewestFirst(ctx, s.system, by, record.Prefix, req, record.Parse)
 	if err != nil {
@@ -59,7 +67,9 @@ func (s *Rollbacks) ListRollbacks(ctx context.Context, by records.Author, req *r
 	calls.SetLimit(statusesAtOnce)
 	for i, rec := range page {
 		calls.Go(func() (err error) {
-			list[i], err = s.status(ctx, rec)
+			if list[i], err = s.status(ctx, rec); err == nil && isAtRest(rec) && (list[i].Tracing != nil || list[i].TracedTo < list[i].Cut) {
+				markBehind(list[i])
+			}
 			return err
 		})
 	}

@@ -179,19 +179,24 @@ func (a *app) rollbackListCommand() *cobra.Command {
 				return page[*recantpb.Rollback]{rows: reply.GetRollbacks(), cursor: reply.GetCursor()}, err
 			},
 			columns: []string{"id", "state", "cut", "started_by", "reverted", "open", "select", "reason"},
-			cells: func(r *recantpb.Rollback) []string {
-				state := apijson.Name(r.State)
-				if keys := undoneKeys(r); keys > 0 {
-					state += map[bool]string{true: ", undone", false: ", partly undone"}[keys >= r.Counts.GetReverted()]
-				}
-				var reverted, open string
-				if r.Counts != nil {
-					reverted, open = strconv.FormatUint(r.Counts.Reverted, 10), strconv.FormatUint(r.Counts.Open, 10)
-				}
-				return []string{r.Id, state, timeText(r.Cut), starter(r), reverted, open, selectorText(r.Select), r.Reason}
-			},
+			cells:   rollbackCells,
 		})
 	})
+}
+
+func rollbackCells(r *recantpb.Rollback) []string {
+	state := apijson.Name(r.State)
+	if keys := undoneKeys(r); keys > 0 {
+		state += map[bool]string{true: ", undone", false: ", partly undone"}[keys >= r.Counts.GetReverted()]
+	}
+	var reverted, open string
+	if r.Counts != nil {
+		reverted, open = strconv.FormatUint(r.Counts.Reverted, 10), strconv.FormatUint(r.Counts.Open, 10)
+	}
+	if r.Behind { // its count may be far too low
+		open = "unknown"
+	}
+	return []string{r.Id, state, timeText(r.Cut), starter(r), reverted, open, selectorText(r.Select), r.Reason}
 }
 
 func (a *app) rollbackKeysCommand() *cobra.Command {

@@ -10,6 +10,11 @@ import { badge, button, empty, heading, rollbackLink, table, terms, time } from 
 import { neverStarted } from './rollback.js';
 import { suspensionTable } from './suspensions.js';
 
+function openConflicts({ id, counts, behind }) {
+  if (!counts) return h('a', { href: href('review', { id, state: 'open' }) }, 'See yours');
+  return counts.open === 0 && !behind ? '0' : h('a', { href: href('conflicts', { id }) }, behind ? 'Not yet known' : count(counts.open));
+}
+
 // The API lists rollbacks by ID, which is random, so a page is made large enough to hold them all.
 const PAGE_ROWS = 200;
 
@@ -22,7 +27,7 @@ export function rollbacksPage() {
     { title: 'By', cell: (rollback) => rollback.started_by ?? rollback.planned_by, style: 'name' },
     { title: 'Targets', cell: ({ counts }) => (counts ? count(counts.targets) : 'Hidden'), style: 'number' },
     { title: 'Reverted', cell: (rollback) => (neverStarted(rollback) || !rollback.counts ? '–' : count(rollback.counts.reverted)), style: 'number' },
-    { title: 'Open conflicts', cell: ({ id, counts }) => (counts?.open === 0 ? '0' : h('a', { href: counts ? href('conflicts', { id }) : href('review', { id, state: 'open' }) }, counts ? count(counts.open) : 'See yours')), style: 'number' },
+    { title: 'Open conflicts', cell: openConflicts, style: 'number' },
   ], rollbacks), age()];
   const whenEmpty = empty('No rollbacks yet', 'Find the bad changes in ', h('a', { href: href('audit') }, 'Audit'), ', then plan a rollback from that search. A plan changes nothing.');
   return [

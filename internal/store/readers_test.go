@@ -340,3 +340,19 @@ func TestLookUpsBesideWritesAndMerges(t *testing.T) {
 	done.Store(true)
 	others.Wait()
 }
+
+func TestWhileOneLookUpBuildsAPartTheOthersBuildNone(t *testing.T) {
+	d := newDice(1)
+	g, _ := d.lead(t, newDisk(t), 60)
+	files := func() int {
+		names, _ := g.store.fs.List(g.indexDir()) // the first part makes the folder
+		return len(names)
+	}
+	others := sync.OnceFunc(func() {
+		d.checkReaders(t, g)
+		d.checkCounts(t, g)
+		same(t, "the parts that the others built", files(), 0)
+	})
+	versionsOf(t, g.Scanners(Range{UpTo: hlc.Max}, func() error { others(); return nil }), nil)
+	same(t, "the first has built some", files() > 0, true)
+}

@@ -8,8 +8,8 @@
 // It is all derived. A look-up that meets a range with no part builds one, at about twice the cost of
 // reading the range, and keeps it: in a file if it is full, and otherwise in memory. That one rule
 // serves the newest changes, history from before there were indexes, a fetched copy, and a file that is
-// lost or bad. Builders take no lock while they work, as each waits for its own caller's pace. If two
-// build the same range, one's work is dropped.
+// lost or bad. Nobody waits for a builder, as each goes at its own caller's pace. While one look-up
+// builds, the others read the history. If it and Maintain build the same range, one's work is dropped.
 //
 // docs/storage.md has the format, and journal/read-index.md the measurements.
 package index
@@ -71,6 +71,8 @@ type Index struct {
 	// epoch counts the calls of Recheck.
 	epoch atomic.Uint64
 	list  atomic.Pointer[partList]
+	// building is set while a look-up builds a part. That takes megabytes, and a thousand traces may want it at once.
+	building atomic.Bool
 
 	// turn is held to replace list, to make, rename or delete a file, and for the fields below.
 	turn   chan struct{}
@@ -164,6 +166,10 @@ func (x *Index) partAfter(span Range, pace func() error) (_ *part, end hlc.Times
 	if err != nil || len(ends) < x.leastBlocks() {
 		return nil, span.UpTo, err
 	}
+	if x.building.Swap(true) {
+		return nil, ends[x.leastBlocks()-1], nil
+	}
+	defer x.building.Store(false)
 	var chain [32]byte
 	full := len(ends) == x.opts.PartBlocks
 	if full {

@@ -69,6 +69,11 @@ func (r *Replica) majorityTicks(takes func(peer.Pace) time.Duration) int {
 // roundTicks is how long a majority takes to log something and say so. It is zero in a sound group.
 func (r *Replica) roundTicks() int { return r.majorityTicks(peer.Pace.Round) }
 
+// turnLength is in ticks. The answer to a pre-vote may wait for a record, and that for the sync before it.
+func (r *Replica) turnLength() int {
+	return turnTicks + r.majorityTicks(func(p peer.Pace) time.Duration { return p.Trip + 2*p.Sync })
+}
+
 func (r *Replica) tripTicks() int {
 	return r.majorityTicks(func(p peer.Pace) time.Duration { return p.Trip })
 }
@@ -89,7 +94,7 @@ func (r *Replica) seekLeader() {
 			r.suspect(leader)
 		}
 	case c.candidate == 0:
-		r.campaignInTurn(turnTicks + round)
+		r.campaignInTurn(r.turnLength())
 	case h.Peers.Silent(c.candidate), c.candidate == h.Self && r.raft.BasicStatus().RaftState == raft.StateFollower:
 		r.hurry()
 	case h.ticks > c.votedTick+c.patience()+2*round: // a vote's sync may wait for another
@@ -154,7 +159,7 @@ func (r *Replica) answerPreVote(asked *raftpb.Message) {
 		c.ignored, c.ignoredTick = asked, h.ticks
 	}
 	// Two that campaign together would each let the other begin the term, and then vote for itself. So the first in turn does not.
-	if status.RaftState == raft.StatePreCandidate && h.ticks < c.tookTurn+turnTicks+r.roundTicks() && asked.GetTerm() == status.GetTerm()+1 &&
+	if status.RaftState == raft.StatePreCandidate && h.ticks < c.tookTurn+r.turnLength() && asked.GetTerm() == status.GetTerm()+1 &&
 		theirs == r.log.end() && slices.Index(live, h.Self) < slices.Index(live, cluster.NodeID(asked.GetFrom())) {
 		return
 	}

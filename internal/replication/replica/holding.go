@@ -161,7 +161,7 @@ func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) err
 		h.tombstones[r.id] = r.voter.Record
 		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.Logged(0, layout.ActiveFormat())}
 		tombstone.State.Dropped = true
-		h.journal.queue.put(journalItem{tombstone, func() { close(buried) }})
+		h.journal.queue.put(journalItem{record: tombstone, then: func() { close(buried) }})
 		r.stopFetching()
 	})
 	if err != nil || !r.Dropped() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -31,6 +32,8 @@ type journal struct {
 type journalItem struct {
 	record *wire.LogRecord
 	then   func()
+	// only, unless it is nil, is the replica whose earlier records are enough.
+	only *Replica
 }
 
 func newJournal(h *Host, log *wal.Log) *journal {
@@ -54,10 +57,15 @@ func (j *journal) run(ctx context.Context) error {
 
 func (j *journal) write(items []journalItem) error {
 	var records []*wire.LogRecord
-	for _, item := range items {
+	for i, item := range items {
 		if item.record != nil {
 			records = append(records, item.record)
 			j.written.Add(int64(item.record.SizeVT()))
+		} else if r := item.only; r != nil && !slices.ContainsFunc(records, func(record *wire.LogRecord) bool { return record.Group == uint32(r.id) }) {
+			// A vote that waited for other groups' records would keep the next waiting too, and so on through an election.
+			item.then()
+			items[i].then = func() {}
+			j.host.Peers.Flush()
 		}
 	}
 	if len(records) > 0 {
@@ -95,7 +103,7 @@ func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
 		record.Group, record.State = uint32(r.id), r.voter.Logged(r.log.end().Index, r.host.Layout().ActiveFormat())
 	}
 	r.unsynced.Add(1)
-	r.host.journal.queue.leave(journalItem{record, func() {
+	r.host.journal.queue.leave(journalItem{record: record, only: r, then: func() {
 		if own := r.sendResponses(responses, known, true); len(own) > 0 {
 			// The count falls in the loop, so that no later response overtakes these.
 			r.host.inbox.put(func() { r.unsynced.Add(-1); r.stepOwn(node, own) })

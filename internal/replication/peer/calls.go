@@ -100,13 +100,21 @@ func (t *Transport) callOn(ctx context.Context, to cluster.NodeID, conn *callCon
 	defer cancel()
 	watch := time.AfterFunc(lateAfter, func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, lateAfter) {
-			if conn.silent(pingTimeout+2*t.PaceOf(to).Trip, func() bool { return t.greets(to) }) {
+			if conn.silent(func() time.Duration { return t.pingPatience(to) }, func() bool { return t.greets(to) }) {
 				t.dropConn(to, conn)
 			}
 		}
 	})
 	defer watch.Stop()
 	return conn.settling(func() error { return call(ctx, conn.ClientConn) })
+}
+
+func (t *Transport) pingPatience(id cluster.NodeID) time.Duration {
+	patience := pingTimeout + 2*t.PaceOf(id).Trip
+	if t.allSilent() {
+		return max(patience, shortestPatience+SuddenDelay)
+	}
+	return patience
 }
 
 func (t *Transport) greets(id cluster.NodeID) bool {
@@ -127,13 +135,21 @@ func (c *callConn) settling(call func() error) error {
 
 // silent pings the node, unless another late call is doing so. With a ping for each, a node that has
 // fallen behind would get more work, and the slowest of them would cut off every call.
-func (c *callConn) silent(patience time.Duration, answersElsewhere func() bool) bool {
+func (c *callConn) silent(patience func() time.Duration, answersElsewhere func() bool) bool {
 	if c.pinging.Swap(true) {
 		return false
 	}
 	defer c.pinging.Store(false)
-	ctx, cancel := wait.WithPatience(context.Background(), patience)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	go func() { // the patience may grow meanwhile
+		defer cancel()
+		for waited, limit := time.Duration(0), patience(); waited < limit && ctx.Err() == nil; waited, limit = limit, patience() {
+			rest, end := wait.WithPatience(ctx, limit-waited)
+			<-rest.Done()
+			end()
+		}
+	}()
 	before := c.receivedBytes.Load()
 	err := c.settling(func() error {
 		_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})

@@ -21,6 +21,9 @@ const (
 	firstGap, gapHalfLife = 200 * time.Millisecond, 30 * time.Second
 	// readGrace is for a node that has been stalled itself, and has yet to read what has come.
 	readGrace = 25 * time.Millisecond
+	// SuddenDelay is how much longer a node waits before it gives anything up, if its peers have turned silent together.
+	// It could do nothing without them, and a delay cannot be measured until the first late frame comes.
+	SuddenDelay = 1100 * time.Millisecond
 )
 
 // gaps learns what silence means on one link. Times count from began.
@@ -30,6 +33,8 @@ type gaps struct {
 	last     atomic.Int64
 	overdue  atomic.Bool
 	patience atomic.Int64
+	// What arrives before lateUntil may have been sent during the last silence.
+	lateUntil atomic.Int64
 	// longestTrip is the link's part of its peer's Pace.
 	longestTrip atomic.Int64
 	// alarm is put off at each hello, so that a sound link wakes nobody.
@@ -59,10 +64,12 @@ func (g *gaps) connected() {
 // heard learns nothing from a gap that no patience would have covered. That was an outage.
 func (g *gaps) heard() {
 	now := time.Since(g.began)
-	if gap := now - time.Duration(g.last.Swap(int64(now))); gap > helloEvery && gap < longestPatience && gap-helloEvery > g.excessBy(now) {
+	gap := now - time.Duration(g.last.Swap(int64(now)))
+	if gap > helloEvery && gap < longestPatience && gap-helloEvery > g.excessBy(now) {
 		g.excess, g.excessAt = gap-helloEvery, now
 	}
 	if g.overdue.Load() {
+		g.lateUntil.Store(int64(now + gap + 2*helloEvery))
 		g.overdue.Store(false)
 	}
 }
@@ -120,6 +127,21 @@ func (r heardReader) Read(p []byte) (int, error) {
 func (t *Transport) Silent(id cluster.NodeID) bool {
 	l := t.linkTo(id)
 	return l != nil && l.gaps.overdue.Load() || t.LongSilent(id)
+}
+
+// Late reports whether a node was silent so recently that what comes from it now may have been sent meanwhile.
+func (t *Transport) Late(id cluster.NodeID) bool {
+	l := t.linkTo(id)
+	return l != nil && time.Since(l.gaps.began) < time.Duration(l.gaps.lateUntil.Load())
+}
+
+func (t *Transport) allSilent() bool {
+	for id := range *t.links.Load() {
+		if !t.Silent(id) {
+			return false
+		}
+	}
+	return t.Links() > 1
 }
 
 // LongSilent is Silent for a caller that cannot afford to be wrong: no hello has come for silentAfter.

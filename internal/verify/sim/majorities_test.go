@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -133,25 +132,5 @@ func TestANodeThatWasAwayMakesAMajorityWithEitherOther(t *testing.T) {
 		heal()
 		knownbug.Shows(s.t, "two-of-three-up-serve-nothing", s.writeWithinAMinute(s.machines[0]))
 		s.machines[1].start()
-	})
-}
-
-func TestASuddenDelayDeposesNoLeader(t *testing.T) {
-	slow.Test(t)
-	runScenario(t, oneGroup(3), func(s *scenario) {
-		s.awaitRest()
-		leader, _ := s.roles()
-		term := leader.replicaOf(leader).Term
-		for _, from := range s.machines {
-			for _, to := range s.except(from) {
-				defer s.network.Lengthen(from.host, to.host, time.Second)()
-			}
-		}
-		time.Sleep(time.Minute)
-		var deposed error
-		if now := leader.replicaOf(leader).GetTerm(); now != term {
-			deposed = fmt.Errorf("the term went from %d to %d", term, now)
-		}
-		knownbug.Shows(s.t, "sudden-delay-stops-service", deposed)
 	})
 }

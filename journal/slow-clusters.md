@@ -61,4 +61,4 @@ Whether the gates hold again could not be shown: that machine missed the 25 ms b
 
 ## What is left
 
-A sudden jump to a delay of 1 s looks like silence at first. Connections are dropped and leaders replaced, and service resumes after 13 s in the simulation, and about 20 s on real processes.
+A sudden jump to a delay of 1 s looks like silence at first. Connections were dropped and leaders replaced, and service resumed after 13 s in the simulation, and about 20 s on real processes. That was [fixed later](bugs/sudden-delay-stops-service.md).

@@ -6,7 +6,4 @@
 | --- | --- | --- |
 | Reboots beside a node that is away | That node came back with an empty disk, and a second later both others rebooted. Two of four groups then had no leader for the remaining 100 s, so the run's record was not checked | [Found and fixed](away-nodes-empty-disk-blocks-reboots.md) |
 | Sleeping rollbacks, with growth | Two late writes lacked their marks after 14 and 15 s, just after two splits and a new node. Both had them at the end | Rounds of splits left following no time. [They now rest](../split-pace.md#late-marks) |
-| Syncs of 725 ms on every node, made with `strace` | One node stopped answering, and a group of the other two elected no leader for 30 s | Not known. `strace` reported errors of its own at that time |
-
-The simulation did not reproduce the third. In 118 runs under writes, with log syncs of 360 to 1,125 ms, a node was cut off, was killed or had its disk hang. All groups had another leader within 14.3 s.
-But it slows only the log's own syncs, where `strace` slowed all, and each commit makes two. Some elections took two or three terms, so syncs that much longer may come near 30 s.
+| Syncs of 725 ms on every node, made with `strace` | One node stopped answering, and a group of the other two elected no leader for 30 s | [Found and fixed](votes-wait-for-other-groups.md) |

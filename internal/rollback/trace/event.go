@@ -37,7 +37,7 @@ const (
 	// Drawing is added to an Edit that is another rollback's resolve, and to a Resolve that is a repair (repairs.go).
 	// Its reads may have older versions of its own key.
 	Drawing Kind = 1 << 5
-	// OldRestore is added, with Drawing, to a Resolve from before format 4 that may have brought back a version above the cut.
+	// OldRestore is added to a Resolve from before format 4 that may have brought back a version above the cut.
 	// It took that for clean, and is tainted if that is.
 	OldRestore Kind = 1 << 4
 )
@@ -47,7 +47,9 @@ func (k Kind) plain() Kind { return k &^ (AfterCut | Unconditional | Drawing | O
 // reads reports whether declared reads and scans can taint the event.
 func (k Kind) reads() bool { return k.plain() <= Overwrite || k.isRepair() }
 
-func (k Kind) isRepair() bool { return k.plain() == Resolve && k&Drawing != 0 }
+func (k Kind) draws() bool { return k&(Drawing|OldRestore) != 0 }
+
+func (k Kind) isRepair() bool { return k.plain() == Resolve && k.draws() }
 
 func (k Kind) reverts() bool { return k.plain() == Revert || k.plain() == Undo }
 

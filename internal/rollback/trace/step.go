@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -88,14 +89,12 @@ func (s *step) blame(number uint32, c cause) {
 	if known, ok := s.causes[number]; !ok || c.place <= known.place {
 		s.causes[number] = c
 	}
-	switch {
-	case !s.list[number].kind.isRepair() || c.place == lostPlace:
+	switch e := &s.list[number]; {
+	case !e.kind.isRepair() || c.place == lostPlace:
 		s.taint(number)
-	case s.list[number].kind&OldRestore != 0:
-		if s.part.Cut < c.version && c.version < s.list[number].follows {
-			s.taint(number)
-		}
-	case c.place < firstScanPlace && !s.tainted[number]:
+	case e.kind&OldRestore != 0 && bytes.Equal(c.key, s.textAt(e.text)) && s.part.Cut < c.version && c.version < e.follows:
+		s.taint(number)
+	case e.kind&Drawing != 0 && c.place < firstScanPlace && !s.tainted[number]:
 		s.suspicions = append(s.suspicions, suspicion{number, change.Ref{Key: string(c.key), Version: c.version}})
 	}
 }

@@ -162,7 +162,7 @@ func (p *Part) goesPastUndo(revert *event) (bool, error) {
 func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 	e, c, was := &p.step.list[number], p.step.causes[number], next.state
 	switch {
-	case e.kind&Drawing != 0 && s != nil && c.version != 0 && c.version != e.follows && c.place < firstScanPlace && bytes.Equal(c.key, next.key):
+	case e.kind.draws() && s != nil && c.version != 0 && c.version != e.follows && c.place < firstScanPlace && bytes.Equal(c.key, next.key):
 		if err := p.leap(s, next, drawSpan, c.version); err != nil {
 			return err
 		}

@@ -52,12 +52,8 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 		return trace.Undo
 	case c.Op == change.Revert:
 		return trace.Revert | late
-	case c.Op == change.Resolve && own && table.FollowsRepairs(s.pass) && readsOthers(c):
-		return trace.Resolve | trace.Drawing | late
-	case c.Op == change.Resolve && own && c.Commit() < s.rulesSince && len(c.Drawn()) > 0:
-		return trace.Resolve | trace.Drawing | trace.OldRestore | late
 	case c.Op == change.Resolve && own:
-		return trace.Resolve | late
+		return s.kindOfOwnResolve(c) | late
 	case c.Op == change.Resolve:
 		return trace.Edit | trace.Drawing | late
 	case c.ReadPrev():
@@ -65,6 +61,17 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 	default:
 		return trace.Overwrite | late | unconditional
 	}
+}
+
+func (s *source) kindOfOwnResolve(c *change.Change) trace.Kind {
+	kind := trace.Resolve
+	if table.FollowsRepairs(s.pass) && readsOthers(c) {
+		kind |= trace.Drawing
+	}
+	if c.Commit() < s.rulesSince && len(c.Drawn()) > 0 {
+		kind |= trace.OldRestore
+	}
+	return kind
 }
 
 func readsOthers(c *change.Change) bool {

@@ -39,6 +39,10 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	write(reading("read"), "bill")
 	write(reading("rate"), "bill")
 	must(c.Resolve(ctx, &pb.ResolveRequest{Id: id, Key: "bill", Action: pb.ResolveAction_RESOLVE_ACTION_RESTORE, IfVersion: uint64(heads["bill"].Version)}))
+	write(reading("read"), "copy")
+	copied := heads["copy"]
+	write(reading("rate"), "copy")
+	write(client.Transaction{Reads: []client.Ref{copied, must(c.GetMany(ctx, []string{"rate"}))[0].Ref()}}, "copy")
 	write(scanning("scan/", "", ""), "scan/1")
 	write(scanning("lookup/", "n", "9"), "lookup/1")
 	write(scanning("sound/", "n", "9"), "sound/1", "sound/2", "receipt")
@@ -59,7 +63,7 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	restartAll(3)
 	s.run(next, "cluster", "finalize")
 
-	hidden := []string{"bill", "invoice", "lookup/1", "member", "payment", "read", "scan/1"}
+	hidden := []string{"bill", "copy", "invoice", "lookup/1", "member", "payment", "read", "scan/1"}
 	want := func(keys []string) {
 		s.eventually("the open conflicts are marked", func() bool {
 			for key := range heads {

@@ -27,6 +27,7 @@ type item struct {
 	Reads     []*recantpb.Ref       `json:"reads,omitempty"`
 	Scans     []*recantpb.ScanRange `json:"scans,omitempty"`
 	Together  string                `json:"together,omitzero"`
+	Lost      string                `json:"lost_version,omitzero"`
 	Lacks     string                `json:"lacks,omitzero"`
 }
 
@@ -73,7 +74,9 @@ func (s *survey) rowOf(c *recantpb.Change, sets sets) (it item, has bool) {
 	switch {
 	case r.whole > 0 && c.Version == r.steps[r.whole-1].version:
 		it, has = itemOf(c, base), base != 0 || len(c.Value) > 0
-		it.Together = sets.of(c.Key)
+		if it.Together = sets.of(c.Key); it.Together != "" {
+			it.Lost = hlc.Timestamp(c.Version).String()
+		}
 	case c.Version == r.steps[len(r.steps)-1].version:
 		it, has = itemOf(c, base), true
 		it.Lacks = r.lacks

@@ -75,6 +75,12 @@ func commit(ctx context.Context, c *client.Client, rows []*Outcome) (written int
 	case client.CodeOf(err) != client.CodeTooLarge || len(rows) == 1:
 		return 0, err
 	}
+	// A salvage leaves out the rows' reads of each other. Nothing ties them now, so the recovery must list them all.
+	for _, row := range rows {
+		if row.Lost != 0 {
+			row.Write.Reads, row.Lost = append(slices.Clip(row.Write.Reads), client.Ref{Key: row.Write.Key, Version: row.Lost}), 0
+		}
+	}
 	if written, err = commit(ctx, c, rows[:len(rows)/2]); err != nil {
 		return written, err
 	}

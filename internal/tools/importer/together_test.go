@@ -81,3 +81,19 @@ func TestASetsRowSettlesItsConflictThoughItKeepsTheValue(t *testing.T) {
 	wantLoad(t, c, row, intake.Options{}, importer.Options{}, "written")
 	wantLoad(t, c, row, intake.Options{}, importer.Options{}, "unchanged")
 }
+
+func TestTheRowsOfADividedSetDeclareTheirLostVersions(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	for reads, rows := range []int{2, 2500} {
+		var file strings.Builder
+		for i := range rows {
+			fmt.Fprintf(&file, `{"op":"put","key":"%d/%d","value":1,"together":"all","lost_version":"0000000000000001"}`+"\n", rows, i)
+		}
+		wantLoad(t, c, file.String(), intake.Options{}, importer.Options{}, strings.Repeat(" written", rows)[1:])
+		for change, err := range c.Audit(t.Context(), &recantpb.AuditRequest{Prefix: fmt.Sprint(rows, "/")}) {
+			if err != nil || min(len(change.Reads), 1) != reads {
+				t.Fatalf("got %v, %v", change, err)
+			}
+		}
+	}
+}

@@ -60,6 +60,8 @@ type Row struct {
 	Item *recantpb.Write
 	// Together names the set of rows, if any, that is to be written whole or not at all.
 	Together string
+	// Lost is the version that such a row was salvaged from, or zero.
+	Lost client.Version
 }
 
 // copiedFrom takes the version that a scan printed beside the row's value. An overwrite replaces only that
@@ -251,15 +253,21 @@ func (r *Row) decodeWrite(text []byte, o Options) error {
 		return item.Err
 	}
 	r.Item, r.Write = item.Write, writeOf(item.Write, o.Defaults)
+	if set.Lost != "" {
+		if r.Lost, err = client.ParseVersion(set.Lost); err != nil {
+			return recantpb.Invalidf("lost_version: %v", err)
+		}
+	}
 	if set.Lacks != "" {
 		return recantpb.Invalidf(`%.100q needs the transaction %.40s, of which this file has only a part; join the salvages of all fenced nodes with "recant cluster salvage"`, item.Key, set.Lacks)
 	}
 	return cmp.Or(checkSame("run", r.Write.Run, "--run", o.Defaults.Run), checkSame("actor", r.Write.Actor, "--as", o.Defaults.Actor))
 }
 
-// itemSet is what a salvage adds to an item: the name of its set, or a transaction that keeps it from being written.
+// itemSet is what a salvage adds to an item: its set and its lost version, or a transaction that keeps it from being written.
 type itemSet struct {
 	Together string `json:"together"`
+	Lost     string `json:"lost_version"`
 	Lacks    string `json:"lacks"`
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/locks"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Data is a stopped node's.
@@ -67,7 +68,7 @@ func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Ou
 			return Outcome{}
 		}
 	}
-	if isHelpers(err) {
+	if isHelpers(err) || recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE { // as the archive may be
 		data.Log.Warn("could not salvage this node's data yet", "error", err)
 		return Outcome{of: f.fence, kept: kept, failures: last.failures + 1}
 	} else if err != nil {

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
+)
+
+func TestASalvageGoesOnOnceTheArchiveIsBack(t *testing.T) {
+	slow.Test(t)
+	simulate(t, archiveShape(), func(w *world) {
+		s := &scenario{world: w}
+		vault := s.age(5 * time.Second)
+		left, lost := s.machines[2], s.except(s.machines[2])
+		s.awaitHealth()
+		left.stop()
+		time.Sleep(3 * time.Second)
+		for range 30 {
+			s.edit("lost", 77)
+			time.Sleep(time.Second)
+		}
+		s.destroy(lost...)
+		left.start()
+		s.standIn(left, lost[0])[0].vault.Store(vault)
+		s.recoverWithLoss(left)
+
+		vault.Set(archivetest.Down)
+		s.machines = append(s.machines, lost[1])
+		lost[1].start()
+		if time.Sleep(20 * time.Second); lost[1].salvage() != "" {
+			t.Fatal("the salvage should need the archive")
+		}
+		vault.Set(archivetest.Sound)
+		s.await(func() error {
+			if lost[1].salvage() == "" {
+				return errors.New("there is no salvage")
+			}
+			return nil
+		})
+	})
+}

@@ -24,6 +24,8 @@ const (
 	reportWithin = 2 * time.Second
 	// askedAtOnce handshakes fit in that time on one core.
 	askedAtOnce = 64
+	// compareWithin is for so many nodes to give their chains. One that has died must not keep the others frozen.
+	compareWithin = 10 * time.Second
 	// A frozen node that is about to take a plan from a peer is asked again, so many times and so far apart.
 	followTries, followPause = 5, 200 * time.Millisecond
 )
@@ -147,6 +149,8 @@ func (d Driver) draft(ctx context.Context, reports []recovery.Report) (Draft, er
 	if plan.SignIn, draft.VoidsTokens, err = d.StartSignIn(plan.Layout, draft.Reports); err != nil {
 		return Draft{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, d.Nodes.Stretch(compareWithin)*time.Duration(1+len(reports)/askedAtOnce))
+	defer cancel()
 	return draft, d.Nodes.Compare(ctx, draft.Reports)
 }
 

@@ -109,10 +109,10 @@ func (t *trade) requireFinishable(u *undoing) {
 		t.must(err)
 	}
 	t.verdicts[strings.ToLower(status.GetState().String())]++
-	if gaps := status.GetGaps(); u.cancelled && len(gaps) > 0 {
-		since := answer(t.scenario, api.Audit, &recantpb.AuditRequest{Rollback: u.id, From: gaps[len(gaps)-1].UpTo}).Changes
-		if len(since) > 0 || status.State == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
-			t.t.Fatalf("a rollback that was cancelled has made %d reverts since the recovery, and is %v", len(since), status)
+	if u.cancelled != 0 {
+		since := answer(t.scenario, api.Audit, &recantpb.AuditRequest{Rollback: u.id, From: u.cancelled}).Changes
+		if len(since) > 0 || status.GetState() == recantpb.RollbackState_ROLLBACK_STATE_RUNNING {
+			t.t.Fatalf("a rollback that was cancelled has made %d reverts since, and is %v", len(since), status)
 		}
 	}
 	switch status.GetState() {

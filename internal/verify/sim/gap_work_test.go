@@ -177,8 +177,9 @@ func (t *trade) follow(via *machine) (more bool, _ error) {
 
 // undoing is a bad run, and what its operator was told of its rollback.
 type undoing struct {
-	run, id   string
-	cancelled bool
+	run, id string
+	// cancelled is a time after that, if it was.
+	cancelled uint64
 }
 
 // spoil has a run create records, alone or in pairs.
@@ -204,6 +205,8 @@ func (u *undoing) start(via *machine, cancelAfter time.Duration) {
 	if u.id = started.GetId(); err == nil && cancelAfter > 0 {
 		time.Sleep(cancelAfter)
 		status, _ := call(via, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: u.id, Action: recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL})
-		u.cancelled = status.GetState() == recantpb.RollbackState_ROLLBACK_STATE_CANCELLED
+		if status.GetState() == recantpb.RollbackState_ROLLBACK_STATE_CANCELLED {
+			u.cancelled = uint64(time.Now().Add(time.Second).UnixNano())
+		}
 	}
 }

@@ -62,11 +62,8 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	if p.Layout, err = s.nextLayout(lines, p.Groups); err != nil {
 		return nil, err
 	}
-	// Only in format 4 can the repair go on without a record that no disk has.
-	if slices.ContainsFunc(p.Groups, func(g Group) bool { return g.Lacks != 0 }) &&
-		!slices.ContainsFunc(s.reports, func(r Report) bool { return r.NewestFormat < cluster.Format4 }) {
-		p.Layout.Format = max(p.Layout.Format, cluster.Format4)
-		p.Layout.ReserveInheritedEpochs()
+	if behind := s.onEarlierBuilds(); len(behind) > 0 && p.Loses() { // they would trace and repair the loss differently
+		return nil, refuse("writes may be lost, so all nodes must run one release; upgrade or leave out %s", s.names(behind...))
 	}
 	p.Skipped = p.Layout.EpochAfter(p.After.Number()) - p.After.Number() - 1
 	p.Layout.Epoch = string(p.Epoch())

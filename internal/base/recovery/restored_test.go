@@ -46,3 +46,14 @@ func TestEveryNodeHearsOfTheEpochsThatAFinalizeReserves(t *testing.T) {
 	}
 	equal(t, heard.EpochAfter(0), 3)
 }
+
+func TestARecoveryFinalizesAnUpgradeAndLosesNothingOnMixedBuilds(t *testing.T) {
+	reports := restored()
+	reports[0].Layout.InheritedEpochs, reports[0].Layout.Format = 0, cluster.Format3
+	reports[0].NewestFormat, reports[1].NewestFormat = cluster.Format4, cluster.Format4
+	if _, err := Make(Order{}, reports); err == nil {
+		t.Error("a plan with a gap lists a node of the last release")
+	}
+	p := mustMake(t, reports[:2]...)
+	equal(t, []uint64{uint64(p.Layout.Format), p.Epoch().Number()}, []uint64{4, 3})
+}

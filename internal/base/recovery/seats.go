@@ -16,7 +16,10 @@ func (s *survey) nextLayout(lines []*line, groups []Group) (*cluster.Layout, err
 		}
 	}
 	next.Version = max(next.Version, newestLayout(s.reports).Version) + 1
-	next.Format = max(next.Format, cluster.Format3)
+	if next.Format = max(next.Format, cluster.Format3); len(s.onEarlierBuilds()) == 0 && s.reports[0].NewestFormat > next.Format {
+		next.Format = s.reports[0].NewestFormat
+		next.ReserveInheritedEpochs()
+	}
 	next.Nodes, next.Groups, next.Dividing = slices.Clone(next.Nodes), slices.Clone(next.Groups), nil
 	next.Moves, next.Placed = map[cluster.GroupID]cluster.Move{}, map[cluster.GroupID]uint64{cluster.ControlGroup: next.Version}
 	for i, n := range next.Nodes {
@@ -90,6 +93,20 @@ func (s *survey) seat(g cluster.GroupID, first []cluster.NodeID) (seated []clust
 	// The layout's order is kept, as it spreads the leaders.
 	newcomers := cluster.Without(seated, wanted...)
 	return append(cluster.Without(wanted, cluster.Without(wanted, seated...)...), newcomers...), nil
+}
+
+// onEarlierBuilds returns the nodes that go on, and lack a format which another of them has.
+func (s *survey) onEarlierBuilds() (nodes []cluster.NodeID) {
+	var newest cluster.Format
+	for _, r := range s.reports {
+		newest = max(newest, r.NewestFormat)
+	}
+	for _, r := range s.reports {
+		if r.NewestFormat < newest {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	return nodes
 }
 
 // whyOthersCannot explains the nodes that may be running, and do not count.

@@ -29,7 +29,7 @@ func (s *scenario) applyUntilDone(via *machine, plan *recantpb.RecoveryPlan) {
 }
 
 // inEitherFormat also runs a test on a cluster whose upgrade from format 3 has yet to be finalized.
-func inEitherFormat(t *testing.T, sh shape, test func(t *testing.T, s *scenario, finalized bool)) {
+func inEitherFormat(t *testing.T, sh shape, test func(t *testing.T, s *scenario)) {
 	supported := cluster.Supported
 	t.Cleanup(func() { cluster.Supported = supported })
 	for _, format := range []cluster.Format{cluster.Format3, supported.Newest} {
@@ -47,7 +47,7 @@ func inEitherFormat(t *testing.T, sh shape, test func(t *testing.T, s *scenario,
 					s.awaitHealth()
 				}
 				s.write(w.machines[0], 3)
-				test(w.t, s, format == supported.Newest)
+				test(w.t, s)
 			})
 		})
 	}
@@ -57,7 +57,7 @@ func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 	slow.Test(t)
 	sh := archiveShape()
 	sh.groups, sh.keptLogBytes = 1, 0
-	inEitherFormat(t, sh, func(t *testing.T, s *scenario, _ bool) {
+	inEitherFormat(t, sh, func(t *testing.T, s *scenario) {
 		token := s.issue("leaked", time.Hour)
 		s.mustRevoke(s.machines[0], "leaked")
 		answer(s, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: true})
@@ -108,7 +108,7 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 	slow.Test(t)
 	sh := archiveShape()
 	sh.nodes, sh.groups, sh.keptLogBytes = 6, 2, 0
-	inEitherFormat(t, sh, func(t *testing.T, s *scenario, finalized bool) {
+	inEitherFormat(t, sh, func(t *testing.T, s *scenario) {
 		status, hurt := s.awaitRest(), int(s.layout.GroupOf("_recovery/1"))
 		losers, home := holders(status.Groups[hurt], s.machines), holders(status.Groups[1-hurt], s.machines)
 		s.machines = slices.Concat(home, losers)
@@ -126,12 +126,7 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 		time.Sleep(10 * time.Second)
 		plan := answer(s, api.PlanRecovery, &recantpb.PlanRecoveryRequest{})
 		struck := home[2].atSync(epochDraft, 3, 15, home[2].killAtOnce)
-		if finalized {
-			s.applyUntilDone(home[0], plan)
-		} else { // there is nowhere to note the record, so the repair waits for it
-			_, _ = call(home[0], api.Recover, &recantpb.RecoverRequest{Plan: plan.Id, AcceptLoss: true})
-			time.Sleep(2 * time.Minute)
-		}
+		s.applyUntilDone(home[0], plan)
 		<-struck
 		if got, err := call(home[0], api.GetRollback, &recantpb.GetRollbackRequest{Id: id}); err == nil {
 			t.Fatalf("no running replica should have the record: %v", got)
@@ -139,9 +134,7 @@ func TestARollbackThatARecoveryCouldNotReadIsMendedBeforeItIsShown(t *testing.T)
 		for _, m := range home {
 			m.disk.Trap(nil)
 		}
-		if home[2].start(); !finalized {
-			s.applyUntilDone(home[0], plan)
-		}
+		home[2].start()
 		s.await(func() error {
 			got, err := call(home[0], api.GetRollback, &recantpb.GetRollbackRequest{Id: id})
 			if err == nil && got.State != recantpb.RollbackState_ROLLBACK_STATE_PAUSED {

@@ -13,15 +13,20 @@ func TestASalvageGoesOnOnceTheArchiveIsBack(t *testing.T) {
 	slow.Test(t)
 	simulate(t, archiveShape(), func(w *world) {
 		s := &scenario{world: w}
+		s.write(w.machines[0], 3)
 		vault := s.age(5 * time.Second)
+		editFor := func(seconds int) {
+			for premium := range seconds {
+				s.edit("clerk", premium)
+				time.Sleep(time.Second)
+			}
+		}
+		editFor(30)
 		left, lost := s.machines[2], s.except(s.machines[2])
 		s.awaitHealth()
 		left.stop()
 		time.Sleep(3 * time.Second)
-		for range 30 {
-			s.edit("lost", 77)
-			time.Sleep(time.Second)
-		}
+		editFor(15) // the search for where the histories part doubles its step, and so overshoots
 		s.destroy(lost...)
 		left.start()
 		s.standIn(left, lost[0])[0].vault.Store(vault)

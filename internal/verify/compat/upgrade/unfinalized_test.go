@@ -29,7 +29,7 @@ func TestAVouchBeforeTheFinalizeEndsTheUpgrade(t *testing.T) {
 	s.wantRefusedByPeers("n3", last)
 	check(s.restart("n3", next))
 	s.run(next, "cluster", "status", "--wait-whole", "1m")
-	s.awaitWhole(s.dial(s.Token), 3)
+	s.awaitWhole(s.dial(s.Token), newestFormat)
 	if before, since := s.run(next, "get", "before"), s.run(next, "get", "since"); before != "1" || since != "2" {
 		t.Errorf("the records are %s and %s", before, since)
 	}

@@ -73,7 +73,7 @@ func TestFoldersThatTheLastReleaseVouchedForGoOn(t *testing.T) {
 	check(os.RemoveAll(must(s.Node("n3")).Data))
 	check(s.restart("n3", next))
 	s.run(next, "cluster", "status", "--wait-whole", "1m")
-	s.awaitWhole(c, 3)
+	s.awaitWhole(c, newestFormat)
 	if before, since := s.run(next, "get", "before"), s.run(next, "get", "since"); before != "1" || since != "2" {
 		t.Errorf("the records are %s and %s", before, since)
 	}

@@ -5,6 +5,7 @@ package linked
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -30,8 +31,8 @@ const (
 type Set struct {
 	// Keys begins with the one that was asked about.
 	Keys []*pb.Examined
-	// Torn says that one of those has a change which the same action would not take back from its key.
-	Torn bool
+	// apart are the changes of those transactions which the same action would not take back from their keys.
+	apart []*pb.Member
 	// TooLarge says that one transaction cannot settle them. Keys is then cut short.
 	TooLarge bool
 }
@@ -146,7 +147,7 @@ func (s *search) followSome(ctx context.Context) error {
 		switch c := s.keys[m.GetKey()]; {
 		case c == nil:
 		case !c.takesBack(m) && !c.GetTooMuch():
-			s.Torn = true
+			s.apart = append(s.apart, m)
 		case !c.joined:
 			s.join(c)
 		}
@@ -160,12 +161,32 @@ func (c *candidate) takesBack(m *pb.Member) bool {
 	return found
 }
 
+// Departed returns a key that was linked to the set at an earlier source's moment, and has since changed and left it, or "".
+func (s *Set) Departed(ctx context.Context, earlier Source) (string, error) {
+	byKey := map[string][]*pb.Member{}
+	for _, m := range s.apart {
+		byKey[m.GetKey()] = append(byKey[m.GetKey()], m)
+	}
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(byKey)), keysAtOnce) {
+		found, err := earlier.Examine(ctx, some, recantpb.MaxTransactionBytes)
+		if err != nil {
+			return "", err
+		}
+		for _, e := range found {
+			if then := (candidate{Examined: e}); e.GetChanged() && (e.GetTooMuch() || slices.ContainsFunc(byKey[e.GetKey()], then.takesBack)) {
+				return e.GetKey(), nil
+			}
+		}
+	}
+	return "", nil
+}
+
 // Obstacle says why the set's changes cannot be taken back in one transaction that leaves all others whole, or returns "".
 func (s *Set) Obstacle() string {
 	switch {
 	case s.TooLarge:
 		return "transactions link it to more than one resolve can settle, which is " + footprint.UnitLimits()
-	case s.Torn:
+	case len(s.apart) > 0:
 		return "that would take back a part of a transaction, whose other changes are in no open conflict"
 	}
 	return ""

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -33,9 +35,13 @@ func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, sco
 		return nil, err
 	}
 	own := set.Keys[0]
-	switch {
-	case own.GetChanged() || own.GetHead() != asked.GetIfVersion(): // its leader will say so
+	if own.GetChanged() || own.GetHead() != asked.GetIfVersion() { // its leader will say so
 		return nil, nil
+	}
+	if err := s.checkNoneLeft(ctx, scope, set, action, asked.GetAsOf()); err != nil {
+		return nil, err
+	}
+	switch {
 	case asked.GetAction() == setValue && asked.GetOthers() == 0 && (len(set.Keys) > 1 || set.TooLarge):
 		return nil, recantpb.Invalidf("a transaction links %.40q to other conflicts; say with others (--others) whether to keep, restore or merge those, or %s", own.GetKey(), orAlone)
 	case asked.GetAction() == setValue && action == merge:
@@ -54,6 +60,20 @@ func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, sco
 		own.NoMerge, own.Draft = "", &pb.Draft{Replaces: own.GetHead(), Value: asked.GetValue(), Reads: kept[0].GetDraft().GetReads()}
 	}
 	return set, checkSet(set, asked, action, ended, within)
+}
+
+// checkNoneLeft refuses a set that has lost a conflict since it was reviewed, if the caller says when that was.
+func (s *Resolver) checkNoneLeft(ctx context.Context, now *pb.Scope, set *linked.Set, action recantpb.ResolveAction, reviewed uint64) error {
+	if reviewed == 0 || reviewed >= now.GetAsOf() {
+		return nil
+	}
+	then := proto.CloneOf(now)
+	then.AsOf = reviewed
+	key, err := set.Departed(ctx, s.linked.Source(&pb.ExamineRequest{Scope: then, Action: action, Purpose: pb.ExamineRequest_WRITE}, nil))
+	if key != "" {
+		return errMoved(key)
+	}
+	return err
 }
 
 // checkAllMerge refuses to set a value beside a merge that leaves out some linked conflict. The value may take back any of its key's transactions.

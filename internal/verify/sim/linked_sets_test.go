@@ -43,6 +43,30 @@ func TestAValueIsNotSetBesideConflictsThatCannotMerge(t *testing.T) {
 	})
 }
 
+func TestAResolveIsRefusedIfItsPartnerWasSettledSinceTheReview(t *testing.T) {
+	withDerivedPairs(t, 1, func(f *firm, id string, pairs [][]client.Ref) {
+		own, partner := pairs[0][0], pairs[0][1]
+		review := func() uint64 {
+			return answer(f.scenario, api.GetConflict, &recantpb.GetConflictRequest{Id: id, Key: own.Key}).AsOf
+		}
+		stale := review()
+		answer(f.scenario, api.Resolve, &recantpb.ResolveRequest{Id: id, Key: partner.Key, IfVersion: uint64(partner.Version), Action: client.Restore, Alone: true})
+		for _, req := range []*recantpb.ResolveRequest{
+			{Action: client.Keep}, {Action: client.Restore}, {Action: recantpb.ResolveAction_RESOLVE_ACTION_SET, Value: []byte("1")},
+			{Action: recantpb.ResolveAction_RESOLVE_ACTION_SET, Value: []byte("1"), Others: client.Keep},
+		} {
+			req.Id, req.Key, req.IfVersion, req.AsOf = id, own.Key, uint64(own.Version), stale
+			if _, err := f.client.Resolve(f.t.Context(), req); client.CodeOf(err) != client.CodeVersionMismatch {
+				f.t.Fatalf("%v got %v", req, err)
+			}
+		}
+		f.must(f.client.Write(f.t.Context(), []client.Write{{Op: client.OpPut, Key: partner.Key, Value: []byte("2"), Overwrite: true}})[0].Err)
+		fresh := review() // the partner is no longer linked, and may change
+		f.must(f.client.Write(f.t.Context(), []client.Write{{Op: client.OpPut, Key: partner.Key, Value: []byte("3"), Overwrite: true}})[0].Err)
+		answer(f.scenario, api.Resolve, &recantpb.ResolveRequest{Id: id, Key: own.Key, IfVersion: uint64(own.Version), Action: client.Keep, AsOf: fresh})
+	})
+}
+
 func TestADryRunGivesLinkedConflictsOneFate(t *testing.T) {
 	withDerivedPairs(t, 150, func(f *firm, id string, pairs [][]client.Ref) {
 		ctx := f.t.Context()

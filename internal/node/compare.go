@@ -43,7 +43,7 @@ func (r *rollCall) compareWithPeers(ctx context.Context, certain bool) (err erro
 		var st *store.Store
 		st, err = store.Open(r.FS, r.FS.PathJoin(r.Dir, storeDir), nil, store.Options{
 			CacheBytes: r.Store.CacheBytes, BlockBytes: r.Store.BlockBytes, SegmentBytes: r.Store.SegmentBytes, RecentSegments: r.Store.RecentSegments,
-			OpenSegments: r.Store.OpenSegments, Unpaced: true, Log: slog.New(slog.DiscardHandler),
+			OpenSegments: r.Store.OpenSegments, OpenTables: r.Store.OpenTables, Unpaced: true, Log: slog.New(slog.DiscardHandler),
 		})
 		if err == nil {
 			defer func() { err = errors.Join(err, st.Close()) }()

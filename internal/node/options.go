@@ -86,6 +86,7 @@ func (o Options) withDefaults() Options {
 	o.ConflictMarkBytes = cmp.Or(o.ConflictMarkBytes, max(o.Store.CacheBytes/4, 64<<20))
 	o.OpenFiles = cmp.Or(o.OpenFiles, openFileLimit())
 	o.Store.OpenSegments = cmp.Or(o.Store.OpenSegments, shareFiles(o.OpenFiles).segments)
+	o.Store.OpenTables = cmp.Or(o.Store.OpenTables, shareFiles(o.OpenFiles).tables)
 	if o.Store.MemoryBytes == 0 {
 		o.Store.MemoryBytes, _ = memoryBytes() // without it, all reads go through the system's cache
 	}

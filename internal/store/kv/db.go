@@ -6,6 +6,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,6 +43,8 @@ func (s Space) span() pebble.KeyRange {
 // Options configure a DB.
 type Options struct {
 	CacheBytes int64
+	// OpenTables bounds the tables that stay open, though not below 64. The default is 1,000.
+	OpenTables int
 	Unpaced    bool
 	// Rest, if set, replaces time.Sleep between the bursts in which tables are written. It may return early.
 	Rest func(time.Duration)
@@ -85,7 +88,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		CacheSize:          o.CacheBytes,
 		MemTableSize:       256 << 10, // it stays empty
-		MaxOpenFiles:       1000,
+		MaxOpenFiles:       cmp.Or(o.OpenTables, 1000),
 		// Pebble counts each sublevel twice against this.
 		L0CompactionThreshold: 2 * compactSublevels,
 		Logger:                logger{o.Log},

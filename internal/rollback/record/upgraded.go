@@ -59,7 +59,7 @@ func (s *Store) handleRulesSince(ctx context.Context, r *replica.Replica, p *pb.
 	if err != nil {
 		return nil, err
 	}
-	err = r.Update(ctx, replica.Foreground, func(w *store.Writer) (err error) {
+	err = r.Update(ctx, replica.Essential, func(w *store.Writer) (err error) {
 		if since, err = table.ReadVersion(w, row); err == nil && since == 0 {
 			w.Raise(now)
 			since = w.Tick()

@@ -32,7 +32,7 @@ func (p *Part) Unload() {
 
 // Light reports whether unloading the part would lose nothing that takes long to get back.
 func (p *Part) Light() bool {
-	return p.step == nil && p.window == nil && p.progress.Through == p.saved.Through && p.countedKeys <= lightKeys
+	return p.step == nil && p.window == nil && p.progress.Through == p.durable() && p.countedKeys <= lightKeys
 }
 
 // account counts what the part holds, and returns how many keys the node's parts hold.
@@ -58,7 +58,7 @@ func (p *Part) load(ctx context.Context) (err error) {
 	}
 	table, room := newTable(), p.Memory.Keys-p.account()
 	var left []uint64
-	for h, err := range histories(p.Rows, p.packs, []byte(spanRows), []byte(spanRows), Moment{At: p.saved.Through}, false) {
+	for h, err := range histories(p.spans(), p.packs, []byte(spanRows), []byte(spanRows), Moment{At: p.saved.Through}, false) {
 		if err := cmp.Or(err, p.Pacer.Step(ctx)); err != nil {
 			return err
 		}
@@ -149,7 +149,7 @@ func (p *Part) readBack(ctx context.Context, n int, keyAt func(i int) hashed) er
 	radix.ByKeys(missing, bytesAt, pace)
 	missing = slices.CompactFunc(missing, func(a, b radix.Item) bool { return bytes.Equal(bytesAt(a.Place), bytesAt(b.Place)) })
 	t.reserve(len(missing), pace)
-	return historiesOf(p.Rows, p.packs, len(missing), func(i int) []byte { return bytesAt(missing[i].Place) }, p.saved.Through, pace,
+	return historiesOf(p.spans(), p.packs, len(missing), func(i int) []byte { return bytesAt(missing[i].Place) }, p.saved.Through, pace,
 		func(i int, spans []span) { t.add(keyAt(int(missing[i].Place)), spans) })
 }
 
@@ -158,7 +158,7 @@ func (p *Part) slotOf(k hashed) (*slot, error) {
 	if s := p.table.find(k); s != nil || !p.table.partial || !p.table.keys.MayHave(k.hash) {
 		return s, nil
 	}
-	h, err := historyOf(p.Rows, p.packs, string(k.key), p.saved.Through)
+	h, err := historyOf(p.spans(), p.packs, string(k.key), p.saved.Through)
 	if err != nil {
 		return nil, err
 	}

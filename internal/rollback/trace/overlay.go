@@ -17,6 +17,7 @@ type Overlay struct {
 	// Through is the moment up to which it and the saved rows together lack no span.
 	Through hlc.Timestamp
 	rows    []store.Row
+	loan    *loan
 }
 
 // saveOrHold is save, which also publishes an overlay unless it fails for another reason than room.
@@ -29,6 +30,7 @@ func (p *Part) saveOrHold(ctx context.Context) error {
 	case p.overlay != nil && p.overlay.Through == overlay.Through:
 		overlay = p.overlay
 	default:
+		overlay.loan = p.loan
 		overlay.rows = slices.Collect(loose(p.backlog.rows(p.pace(ctx), func([]byte, state) {})))
 	}
 	p.publish(overlay)
@@ -42,7 +44,7 @@ func (p *Part) publish(overlay *Overlay) {
 }
 
 // Over returns the saved rows with the overlay's among them.
-func (o *Overlay) Over(saved Rows) Rows { return overlaid{saved, o.rows} }
+func (o *Overlay) Over(saved Rows) Rows { return overlaid{o.loan.under(saved), o.rows} }
 
 type overlaid struct {
 	Rows

@@ -69,6 +69,53 @@ func TestOverlaysReadLikeSavedRows(t *testing.T) {
 	}
 }
 
+func TestAPlanThatStartsOnFullDisksReadsLikeOneThatWasCopied(t *testing.T) {
+	loans := 0
+	for seed := range seeds(30) {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		plan, cut, end := sparseWorld(seed)
+		plan.cut, plan.packFrom = cut, []int{0, 20, plenty}[seed%3]
+		want := traced(t, plan, end)
+		w, _, _ := sparseWorld(seed)
+		w.plan, w.cut, w.packFrom = plan, cut, plan.packFrom
+		d := w.driver(t)
+		for upTo := cut + 1; upTo < end; upTo += 1 + hlc.Timestamp(rng.IntN(int(end) / 4)) {
+			for _, g := range w.groups {
+				if g.rows.full = rng.IntN(4) > 0; rng.IntN(3) == 0 {
+					g.lose()
+				}
+			}
+			if err := d.Advance(t.Context(), upTo, true, func() {}); err != nil && !errors.Is(err, errFull) {
+				t.Fatal(seed, err)
+			}
+			for i, g := range w.groups {
+				overlay := g.part.overlay
+				if overlay == nil || overlay.Through < upTo {
+					t.Fatalf("seed %d: asked for %d, and the overlay is %v", seed, upTo, overlay)
+				}
+				if overlay.loan != nil {
+					loans++
+				}
+				for prefix, from := range map[string]string{"": "", "k/1": "k/15"} {
+					if got, want := historiesIn(t, overlay.Over(g.rows), prefix, from, upTo), historiesIn(t, plan.groups[i].rows, prefix, from, upTo); !slices.Equal(got, want) {
+						t.Fatalf("seed %d: as of %d the spans are\n%v, want\n%v", seed, upTo, got, want)
+					}
+				}
+			}
+		}
+		for _, g := range w.groups {
+			g.rows.full = false
+		}
+		if got := traced(t, w, end); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: with room it saved\n%v, want\n%v", seed, got, want)
+		}
+		checkMarks(t, w, end)
+	}
+	if loans == 0 {
+		t.Error("no part had a loan")
+	}
+}
+
 func TestATraceThatOutgrowsItsMemoryOnFullDisksCanBeRead(t *testing.T) {
 	w := newWorld(1, 1000, 0)
 	const end = 100

@@ -21,6 +21,12 @@ const (
 // save makes the rows readable up to the watermark. If nothing has changed since the last save it does
 // not write, so that looking at a quiet cluster leaves it quiet, and following costs no commits.
 func (p *Part) save(ctx context.Context) error {
+	if p.loan != nil {
+		if err := p.copyPlan(ctx, p.saved); err != nil {
+			return err
+		}
+		p.loan = nil
+	}
 	if p.backlog.spans > 0 {
 		marks := marker{Marks: p.Marks, through: p.progress.Through}
 		if err := p.saveSpans(ctx, &marks, p.saved.Through, p.backlog.spans, p.backlog.rows(p.pace(ctx), marks.note)); err != nil {

@@ -80,7 +80,7 @@ func (p *Part) loadPrefix(ctx context.Context, prefix string) error {
 	}
 	x.follow(prefix, &p.backlog, p.pace(ctx))
 	keys, name := 0, appendRowKey(nil, prefix)
-	for h, err := range histories(p.Rows, p.packs, name, name, Moment{At: p.saved.Through}, false) {
+	for h, err := range histories(p.spans(), p.packs, name, name, Moment{At: p.saved.Through}, false) {
 		if err == nil {
 			err = p.Pacer.Step(ctx)
 		}

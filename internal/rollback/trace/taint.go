@@ -243,7 +243,7 @@ func (p *Part) stateAt(s *slot, key []byte, version hlc.Timestamp) (state, error
 	h := p.histories[string(key)]
 	if h == nil {
 		var err error
-		if h, err = historyOf(p.Rows, p.packs, string(key), p.saved.Through); err != nil {
+		if h, err = historyOf(p.spans(), p.packs, string(key), p.saved.Through); err != nil {
 			return 0, err
 		}
 		remember(p.histories, h.Key, h)

@@ -46,7 +46,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	history := lookup.New(rt, b, rollbacks)
 	linker := link.New(rt, b, rollbacks, history)
 	decider := decide.New(rt, b, terms, rollbacks, recs.Transactions())
-	indexes := index.New(rt, b, recs, terms, o.ConflictMarkBytes)
+	indexes := index.New(rt, b, recs, rollbacks, terms, o.ConflictMarkBytes)
 	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})
 	finder := linked.New(rt, b, indexes, history)
 	lists := list.New(rt, b, recs, rollbacks, traces, indexes, finder)

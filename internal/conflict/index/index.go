@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
@@ -29,9 +30,10 @@ import (
 
 // Index is one node's part in the conflict indexes.
 type Index struct {
-	rt     *route.Router
-	budget *budget.Budget
-	merges func(*pb.Scope) Merges
+	rt        *route.Router
+	budget    *budget.Budget
+	rollbacks *record.Store
+	merges    func(*pb.Scope) Merges
 
 	states term.Local[state]
 	// lookingUp holds a token for each read that is looking up marks that found no room. That can go on
@@ -67,8 +69,8 @@ type state struct {
 }
 
 // New has the node's reads marked, with markBytes of memory for all the groups that it leads.
-func New(rt *route.Router, b *budget.Budget, recs *records.Records, terms *term.Runner, markBytes int64) *Index {
-	s, room := &Index{rt: rt, budget: b, lookingUp: make(chan struct{}, b.Slots())}, marks.NewRoom(markBytes)
+func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *record.Store, terms *term.Runner, markBytes int64) *Index {
+	s, room := &Index{rt: rt, budget: b, rollbacks: rollbacks, lookingUp: make(chan struct{}, b.Slots())}, marks.NewRoom(markBytes)
 	s.states = term.NewLocal(terms, func(lead *term.Term) *state {
 		st := &state{lead: lead, over: lead.Ctx.Done(), marks: marks.New(room), listed: make(chan struct{}), marksLoaded: make(chan struct{})}
 		st.hurry, st.began = newHurry(b.Slots()), lead.Replica.Store().Applied().Stamp

@@ -39,7 +39,7 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 	if err != nil {
 		return nil, err
 	}
-	e, err := review.NewReader(ctx, job, s.rt, r, scope.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, s.rollbacks, r, scope.GetTargets())
 	if err != nil {
 		return nil, err
 	}

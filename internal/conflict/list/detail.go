@@ -174,7 +174,7 @@ func (s *Lists) handleExpand(ctx context.Context, r *replica.Replica, req *pb.Ex
 	}
 	job := s.budget.StartPage(budget.ListingOf(req.GetKey(), req.GetAsOf()), budget.Export, req.GetCaller())
 	defer job.Pause()
-	e, err := review.NewReader(ctx, job, s.rt, r, req.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, s.rollbacks, r, req.GetTargets())
 	if err != nil {
 		return nil, err
 	}
@@ -247,7 +247,7 @@ func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.De
 	}
 	job := s.budget.Start(budget.Query, req.GetCaller())
 	defer job.Pause()
-	e, err := review.NewReader(ctx, job, s.rt, r, req.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, s.rollbacks, r, req.GetTargets())
 	if err != nil {
 		return nil, err
 	}

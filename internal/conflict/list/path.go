@@ -124,7 +124,7 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 	if err := s.rt.Reach(ctx, r, version); err != nil {
 		return nil, err
 	}
-	e, err := review.NewReader(ctx, s.budget.Start(budget.Query, req.GetCaller()), s.rt, r, req.GetTargets())
+	e, err := review.NewReader(ctx, s.budget.Start(budget.Query, req.GetCaller()), s.rt, s.rollbacks, r, req.GetTargets())
 	if err != nil {
 		return nil, err
 	}

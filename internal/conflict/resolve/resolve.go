@@ -244,7 +244,7 @@ func (s *Resolver) planResolve(ctx context.Context, r *replica.Replica, req *pb.
 	}
 	job := s.budget.Start(budget.Query, detail.GetCaller())
 	defer job.Pause()
-	e, err := review.NewReader(ctx, job, s.rt, r, detail.GetTargets())
+	e, err := review.NewReader(ctx, job, s.rt, s.rollbacks, r, detail.GetTargets())
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
@@ -301,7 +301,9 @@ func (r *resolve) write(w *store.Writer, c *change.Change) error {
 		content.Delta = delta.Delta{}
 	}
 	err := w.Append(c, content)
-	if err == nil && w.Format() >= cluster.Format3 {
+	if err == nil && w.Format() >= cluster.Format4 && r.GetReadsOnLine() {
+		table.NoteResolveOnLine(w, c, hlc.Timestamp(r.GetSameAs()))
+	} else if err == nil && w.Format() >= cluster.Format3 {
 		table.NoteResolve(w, c)
 	}
 	return err

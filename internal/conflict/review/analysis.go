@@ -134,7 +134,7 @@ func (a *analysis) replacesWhole(l link, value []byte) (bool, error) {
 			return err == nil, err
 		}
 	}
-	return l.overwrite, nil
+	return l.overwrite || l.sameAs != 0 && l.sameAs <= a.Base, nil
 }
 
 // lacksRemoved reports whether a value lacks a field that a target removed, and that a merge would put back.

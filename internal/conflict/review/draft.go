@@ -14,8 +14,10 @@ import (
 // Draft returns what an action would write, or why a merge is not offered. value is for set. With losses, a restore says what it erases.
 func (e Reader) Draft(c Case, action recantpb.ResolveAction, value []byte, losses bool) (_ *pb.Draft, noMerge string, err error) {
 	d := &pb.Draft{Replaces: uint64(c.Head)}
-	var current []byte
+	var current, sourceValue []byte
 	var reads []hlc.Timestamp
+	var source hlc.Timestamp
+	var l *line
 	if action == recantpb.ResolveAction_RESOLVE_ACTION_MERGE {
 		found, err := e.Analyze(c)
 		if err != nil {
@@ -28,12 +30,13 @@ func (e Reader) Draft(c Case, action recantpb.ResolveAction, value []byte, losse
 			return d, found.NoMerge, nil
 		}
 		current, value = found.Current, bytes.Clone(found.Merged())
+		l, source, sourceValue = found.line, found.Base, found.baseValue
 		if reads, err = found.MergeReads(c, value); err != nil {
 			return nil, "", err
 		}
 	} else {
 		var readsErr error
-		reads, readsErr = e.Withdrawn(c)
+		reads, l, readsErr = withdrawnAndLine(e, e.Targets.Contains, c)
 		if current, err = e.Value(c.Head); cmp.Or(readsErr, err) != nil {
 			return nil, "", cmp.Or(readsErr, err)
 		}
@@ -42,11 +45,10 @@ func (e Reader) Draft(c Case, action recantpb.ResolveAction, value []byte, losse
 	case recantpb.ResolveAction_RESOLVE_ACTION_KEEP:
 		value = current
 	case recantpb.ResolveAction_RESOLVE_ACTION_RESTORE:
-		var source hlc.Timestamp
 		if source, err = e.Group.VersionAt(c.GetKey(), c.Onset-1); err == nil {
 			value, err = e.Value(source)
 		}
-		if reads = append(reads, source); err == nil && losses {
+		if reads, sourceValue = append(reads, source), value; err == nil && losses {
 			err = e.noteLosses(c, d)
 		}
 	default:
@@ -55,6 +57,9 @@ func (e Reader) Draft(c Case, action recantpb.ResolveAction, value []byte, losse
 		d.Reads = append(d.Reads, uint64(version))
 	}
 	d.Value, d.Bytes, d.Deletes = value, uint32(len(current)+len(value)), current != nil && value == nil
+	if source != 0 && err == nil {
+		e.noteSources(d, l, c.Onset, source, sourceValue)
+	}
 	if d.HasDelta = current != nil && value != nil; d.GetHasDelta() {
 		d.Delta = jsondoc.Diff(delta.Delta{}, current, value)
 	}

@@ -14,18 +14,21 @@ import (
 
 // link is a change on the line that is a target or is flagged.
 type link struct {
-	version, prev   hlc.Timestamp
-	actor           string
-	target, resolve bool
+	version, prev           hlc.Timestamp
+	actor, rollback         string
+	target, resolve, revert bool
 	// overwrite says that it did not read prev.
 	overwrite bool
 	// drawn are the older versions that it read, if it is a resolve and not a target.
-	drawn  []hlc.Timestamp
+	drawn []hlc.Timestamp
+	// sameAs is the oldest of those that has its value, if that is known. They are then left out.
+	sameAs hlc.Timestamp
 	member Member
 }
 
 func (l *line) linkOf(c *change.Change) link {
 	k := link{version: c.Version, prev: c.Prev, actor: c.Actor, target: l.isTarget(c), resolve: c.Op == change.Resolve, member: memberOf(c)}
+	k.rollback, k.revert = c.Rollback, c.Op == change.Revert
 	k.overwrite = c.Overwrite && !slices.Contains(c.Reads, change.Ref{Key: c.Key, Version: c.Prev})
 	if !k.target {
 		k.drawn = c.Drawn()
@@ -124,10 +127,15 @@ func (l *line) stranded(c Case) (older []link, err error) {
 		return nil, err
 	}
 	defer func() { slices.Reverse(older) }()
+	leap := l.leap // the revert that has just led to present, if one has
 	for present, restored, steps := l.below, at.Prev, l.stepsLeft; present != restored && present != 0; steps-- {
 		if steps <= 0 {
 			return older, errTooLong
 		}
+		if lands, err := l.landsOn(leap, restored); lands || err != nil {
+			return older, err
+		}
+		leap = nil
 		if at, err = l.history.Change(max(present, restored)); err != nil {
 			return nil, err
 		}
@@ -137,7 +145,9 @@ func (l *line) stranded(c Case) (older []link, err error) {
 		}
 		if at.Version == restored {
 			restored = next
-		} else if present = next; at.Op != change.Revert && !l.isTarget(at) {
+		} else if present = next; at.Op == change.Revert {
+			leap = at
+		} else if !l.isTarget(at) {
 			older = append(older, l.linkOf(at))
 		}
 	}
@@ -255,17 +265,27 @@ func (l *line) lastToAlter(version hlc.Timestamp, paths *jsondoc.Paths) (hlc.Tim
 // Withdrawn returns what any resolve of a conflict must declare as read: the version that each resolve
 // among its targets replaced. That opens again the conflict which the undone resolve had settled.
 func Withdrawn(h History, isTarget func(*change.Change) bool, c Case) ([]hlc.Timestamp, error) {
+	versions, _, err := withdrawnAndLine(h, isTarget, c)
+	return versions, err
+}
+
+// withdrawnAndLine also returns the conflict's line, unless that took several stretches.
+func withdrawnAndLine(h History, isTarget func(*change.Change) bool, c Case) ([]hlc.Timestamp, *line, error) {
 	var newer []hlc.Timestamp
+	stretches := 0
 	l, err := readFar(h, isTarget, c, func(l *line) {
-		if !l.whole {
+		if stretches++; !l.whole {
 			newer = append(newer, l.replacedByTargetedResolves()...)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	versions, err := l.withdrawn(c.Onset)
-	return append(versions, newer...), err
+	if stretches > 1 {
+		l = nil
+	}
+	return append(versions, newer...), l, err
 }
 
 // MergeReads returns what a merge must declare as read: Withdrawn, and where it takes its values from.

@@ -6,9 +6,11 @@ import (
 	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -23,16 +25,19 @@ type Reader struct {
 	Group   *store.Group
 	Targets *target.Set
 
-	past    *store.Past
-	buffers *Buffers
-	memory  *admit.Buffers
+	rollbacks *record.Store
+	goesBack  map[string]bool
+	format    cluster.Format
+	past      *store.Past
+	buffers   *Buffers
+	memory    *admit.Buffers
 }
 
 // NewReader returns a reader that charges its work to a job.
-func NewReader(ctx context.Context, job *budget.Job, rt *route.Router, r *replica.Replica, targets *pb.Targets) (Reader, error) {
+func NewReader(ctx context.Context, job *budget.Job, rt *route.Router, rollbacks *record.Store, r *replica.Replica, targets *pb.Targets) (Reader, error) {
 	g := r.Store()
 	set, err := target.SetIn(ctx, rt, r, targets)
-	return Reader{ctx, job, g, set, g.Past(), new(Buffers), &admit.Buffers{Meter: admit.MeterOf(ctx)}}, err
+	return Reader{ctx, job, g, set, rollbacks, map[string]bool{}, rt.Layout().ActiveFormat(), g.Past(), new(Buffers), &admit.Buffers{Meter: admit.MeterOf(ctx)}}, err
 }
 
 // Change implements History.

@@ -124,6 +124,9 @@ func Survey(h History, isTarget func(*change.Change) bool, c Case, b *Buffers) (
 
 func analyze(h History, isTarget func(*change.Change) bool, c Case, b *Buffers, stranded func(*line, Case) ([]link, error)) (*Findings, error) {
 	l, err := readLine(h, isTarget, c)
+	if err == nil {
+		err = l.useSources(c.Onset)
+	}
 	if err != nil {
 		return nil, err
 	}

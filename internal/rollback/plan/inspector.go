@@ -61,7 +61,7 @@ func (s *Planner) serveInspection(inspect func(inspector) error) handler {
 		job := s.budget.Start(budget.Rollback, req.GetPass().GetId())
 		defer job.Pause()
 		targets := &pb.Targets{Select: req.GetTargets().GetSelect(), Cut: uint64(in.cut), Links: req.GetTargets().GetLinks()}
-		if in.Reader, err = review.NewReader(ctx, job, s.rt, r, targets); err != nil {
+		if in.Reader, err = review.NewReader(ctx, job, s.rt, s.rollbacks, r, targets); err != nil {
 			return nil, err
 		}
 		return in.resp, inspect(in)

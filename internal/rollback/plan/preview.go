@@ -144,7 +144,7 @@ func (s *Planner) handleSample(ctx context.Context, r *replica.Replica, req *pb.
 	if err != nil {
 		return nil, err
 	}
-	e, err := review.NewReader(ctx, s.budget.Start(budget.Rollback, req.GetCaller()), s.rt, r, req.GetTargets())
+	e, err := review.NewReader(ctx, s.budget.Start(budget.Rollback, req.GetCaller()), s.rt, s.rollbacks, r, req.GetTargets())
 	if err != nil {
 		return nil, err
 	}

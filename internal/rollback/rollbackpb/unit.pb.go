@@ -1419,8 +1419,11 @@ type Draft struct {
 	// The record exists, and will not.
 	Deletes bool `protobuf:"varint,7,opt,name=deletes,proto3" json:"deletes,omitempty"`
 	// For a restore in bulk: those of the changes that it erases.
-	LostActors    []string `protobuf:"bytes,8,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty"`
-	LostFields    []string `protobuf:"bytes,9,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty"`
+	LostActors []string `protobuf:"bytes,8,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty"`
+	LostFields []string `protobuf:"bytes,9,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty"`
+	// From format 4: all the reads are on the line that it replaces. same_as is then the oldest of them that has its value, if any has.
+	ReadsOnLine   bool   `protobuf:"varint,10,opt,name=reads_on_line,json=readsOnLine,proto3" json:"reads_on_line,omitempty"`
+	SameAs        uint64 `protobuf:"fixed64,11,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1519,20 @@ func (x *Draft) GetLostFields() []string {
 		return x.LostFields
 	}
 	return nil
+}
+
+func (x *Draft) GetReadsOnLine() bool {
+	if x != nil {
+		return x.ReadsOnLine
+	}
+	return false
+}
+
+func (x *Draft) GetSameAs() uint64 {
+	if x != nil {
+		return x.SameAs
+	}
+	return 0
 }
 
 // Settlement is the header of a transaction that resolves linked conflicts. The body of each member is a Draft.
@@ -1740,7 +1757,7 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\vindex_bytes\x18  \x01(\rR\n" +
 	"indexBytes\"@\n" +
 	"\x0fExamineResponse\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.recant.rollback.ExaminedR\x04keys\"\xf4\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.recant.rollback.ExaminedR\x04keys\"\xb1\x02\n" +
 	"\x05Draft\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x06R\breplaces\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -1752,7 +1769,10 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\vlost_actors\x18\b \x03(\tR\n" +
 	"lostActors\x12\x1f\n" +
 	"\vlost_fields\x18\t \x03(\tR\n" +
-	"lostFields\"\xed\x01\n" +
+	"lostFields\x12\"\n" +
+	"\rreads_on_line\x18\n" +
+	" \x01(\bR\vreadsOnLine\x12\x17\n" +
+	"\asame_as\x18\v \x01(\x06R\x06sameAs\"\xed\x01\n" +
 	"\n" +
 	"Settlement\x12\x1a\n" +
 	"\brollback\x18\x01 \x01(\tR\brollback\x12/\n" +

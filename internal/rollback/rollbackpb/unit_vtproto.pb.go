@@ -1324,6 +1324,22 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SameAs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SameAs))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.ReadsOnLine {
+		i--
+		if m.ReadsOnLine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.LostFields) > 0 {
 		for iNdEx := len(m.LostFields) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LostFields[iNdEx])
@@ -2024,6 +2040,12 @@ func (m *Draft) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReadsOnLine {
+		n += 2
+	}
+	if m.SameAs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5441,6 +5463,36 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostFields = append(m.LostFields, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsOnLine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsOnLine = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameAs", wireType)
+			}
+			m.SameAs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SameAs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

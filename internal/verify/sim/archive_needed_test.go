@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
@@ -74,8 +75,12 @@ func namesArchive(err error) bool {
 	return recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE && strings.Contains(err.Error(), "archive")
 }
 
+// Before format 4 a resolve notes nothing of what it read, so only the archive can tell whether a merge is sound.
 func TestAResolveOfAnOldConflictHidesNoRecentOne(t *testing.T) {
 	slow.Test(t)
+	supported := cluster.Supported
+	defer func() { cluster.Supported = supported }()
+	cluster.Supported.Newest = cluster.Format3
 	type api = recantpb.RecantClient
 	for _, action := range []recantpb.ResolveAction{recantpb.ResolveAction_RESOLVE_ACTION_MERGE, recantpb.ResolveAction_RESOLVE_ACTION_RESTORE} {
 		t.Run(action.String(), func(t *testing.T) {
@@ -115,11 +120,14 @@ func TestARecentConflictOverAnOldResolveCanBeMerged(t *testing.T) {
 		const merge = recantpb.ResolveAction_RESOLVE_ACTION_MERGE
 		get, _ := s.conflictOverOldResolve(merge)
 		head := demand(s, recantpb.RecantClient.GetConflict, get).Current.Version
-		_, broken := call(s.machines[1], recantpb.RecantClient.Resolve, &recantpb.ResolveRequest{Id: get.Id, Key: get.Key, Action: merge, IfVersion: head})
-		if broken != nil && !namesArchive(broken) {
-			s.t.Fatal(broken)
+		byMerge := &recantpb.GroupConflictsRequest{Id: get.Id, By: []recantpb.Facet{recantpb.Facet_FACET_MERGEABLE}}
+		if groups := mustCall(s.machines[1], api.GroupConflicts, byMerge).Groups; len(groups) != 1 || !groups[0].GetMergeable() {
+			t.Errorf("the groups are %v", groups)
 		}
-		knownbug.Shows(s.t, "old-resolve-hides-recent-conflict", broken)
+		mustCall(s.machines[1], api.Resolve, &recantpb.ResolveRequest{Id: get.Id, Key: get.Key, Action: merge, IfVersion: head})
+		if value := demand(s, api.GetConflict, get).Current.Value; string(value) != `{"q":1}` {
+			t.Errorf("the merge wrote %s", value)
+		}
 	})
 }
 
@@ -135,5 +143,25 @@ func TestARecentConflictOverAnOldResolveCanBeRestoredInBulk(t *testing.T) {
 			}
 			return err
 		})
+	})
+}
+
+func TestARestoreOfAnOldValueStillForbidsAMergeWithoutTheArchive(t *testing.T) {
+	runScenario(t, archiveShape(), func(s *scenario) {
+		s.create("home")
+		s.patch("fix-1", "", "home", `{"p":1}`)
+		s.patch("ann", "", "home", `{"q":1}`)
+		old := s.undo("fix-1")
+		s.awaitRollback(old)
+		vault := s.age(30 * time.Second)
+		head := s.patch("fix-2", "", "home", `{"q":null}`)
+		demand(s, api.Resolve, &recantpb.ResolveRequest{Id: old, Key: "home", Action: recantpb.ResolveAction_RESOLVE_ACTION_RESTORE, IfVersion: head.Version})
+		vault.Set(archivetest.Down)
+		s.emptyCaches()
+		id := s.undo("fix-2")
+		s.awaitRollback(id)
+		if why := demand(s, api.GetConflict, &recantpb.GetConflictRequest{Id: id, Key: "home"}).NoMerge; !strings.Contains(why, "replaced the whole record") {
+			t.Errorf("the detail says %q", why)
+		}
 	})
 }

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
@@ -38,7 +39,7 @@ func TestAScanOfAnArchivedMomentHoldsUpNoRecentRollback(t *testing.T) {
 	})
 }
 
-func TestARecentConflictThatAnOldUndoOvertookIsShownWithoutTheArchive(t *testing.T) {
+func TestARecentConflictThatAnOldUndoOvertookIsSettledWithoutTheArchive(t *testing.T) {
 	runScenario(t, archiveShape(), func(s *scenario) {
 		answer(s, api.Transact, settingAll("0", "aged/0", "aged/1"))
 		vault := s.age(5 * time.Second)
@@ -49,21 +50,42 @@ func TestARecentConflictThatAnOldUndoOvertookIsShownWithoutTheArchive(t *testing
 		s.awaitRollback(s.undo("clerk-2"))
 		id := answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Rollback: first}}).Id
 		s.awaitRollback(id)
-		s.loseArchive(vault)
 		req := &recantpb.GetConflictRequest{Id: id, Key: "aged/0"}
+		want := answer(s, api.GetConflict, req)
+		s.loseArchive(vault)
+		got := answer(s, api.GetConflict, req)
+		if want.AsOf = got.AsOf; !proto.Equal(got, want) {
+			t.Errorf("without the archive, the detail is\n%v, want\n%v", got, want)
+		}
+		answer(s, api.GroupConflicts, &recantpb.GroupConflictsRequest{Id: id, By: []recantpb.Facet{recantpb.Facet_FACET_ACTORS, recantpb.Facet_FACET_MERGEABLE}})
+		answer(s, api.Resolve, &recantpb.ResolveRequest{Id: id, Key: req.Key, Action: recantpb.ResolveAction_RESOLVE_ACTION_RESTORE, IfVersion: got.Current.Version})
+		vault.Set(archivetest.Sound)
+	})
+}
+
+// The changes that a restore would discard are then themselves in the archive.
+func TestAConflictOverArchivedChangesThatWereBroughtBackIsShownWithoutThem(t *testing.T) {
+	runScenario(t, archiveShape(), func(s *scenario) {
+		finish := func(id string) string { s.awaitRollback(id); return id }
+		undoRollback := func(id string) string {
+			return finish(answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Rollback: id}}).Id)
+		}
+		s.create("home")
+		s.patch("bob", "", "home", `{"p":1}`)
+		old := finish(s.undo("bob"))
+		vault := s.age(5 * time.Second)
+		answer(s, api.Configure, &recantpb.ConfigureRequest{KeepLocalS: 3600})
+		s.patch("ann", "", "home", `{"q":1}`)
+		first := finish(s.undo("ann"))
+		undoRollback(old)
+		req := &recantpb.GetConflictRequest{Id: undoRollback(first), Key: "home"}
+		s.loseArchive(vault)
 		if d := answer(s, api.GetConflict, req); d.NoMerge != review.NeedsArchive || !slices.Contains(d.Actors, review.Unread) {
 			t.Errorf("without the archive, the detail has the actors %q, and says %q", d.Actors, d.NoMerge)
 		}
-		_, err := call(s.machines[0], api.Resolve, &recantpb.ResolveRequest{
-			Id: id, Key: req.Key, Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP, IfVersion: answer(s, api.GetConflict, req).Current.Version,
-		})
-		if recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE {
-			s.must(err)
-		}
-		knownbug.Shows(t, "recent-overtaken-conflict-needs-archive", err)
 		vault.Set(archivetest.Sound)
 		s.await(func() (err error) {
-			if d := answer(s, api.GetConflict, req); slices.Contains(d.Actors, review.Unread) || d.MoreLinked {
+			if d := answer(s, api.GetConflict, req); !slices.Equal(d.Actors, []string{"bob"}) || d.MoreLinked {
 				err = fmt.Errorf("the detail is still %v", d)
 			}
 			return err

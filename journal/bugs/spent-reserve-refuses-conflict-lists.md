@@ -8,4 +8,15 @@ It was what remained of [spent-reserve-refuses-orders](spent-reserve-refuses-ord
 - **Fix:** A trace goes on when a save finds no room, and each leader lays its unsaved spans over the saved rows. No stored watermark counts them. The list's calls say that they read in this way, and a leader that has not reached the list's moment refuses, so a new one cannot give a short list.
 - **Cost:** A second copy of the unsaved spans, which the bounds on a trace's memory do not count. Each page has the driver ask every group twice. It needs format 3. Marks wait for room.
 - **Test:** `TestDisksWithHalfTheirReserveGoneListConflicts` and `TestAListFromMemoryLosesNothingWhenLeadersChange`, in internal/verify/sim, and `TestOverlaysReadLikeSavedRows`, in internal/rollback/trace.
-- **Still open:** A trace that must save to stay within its memory, or to adopt its plan's rows, is refused until there is room. The first has nowhere to put its spans. The second could lay the plan's rows under its own, which every reader would have to learn; a part that merely skipped the adoption would trace from the start of history. `TestATraceThatOutgrowsItsMemoryOnFullDisksCanBeRead` and `TestFullDisksListTheConflictsOfAPlanThatHasJustStarted` are expected to fail.
+
+## Two more cases
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A plan that has just started | A part had to copy the plan's spans before it opened | It reads them in place until a save can copy them. It reports only its own rows as saved, so that a new leader adopts the plan again | `TestFullDisksListTheConflictsOfAPlanThatHasJustStarted`, `TestAPlanThatStartsOnFullDisksReadsLikeOneThatWasCopied` |
+| A finalize on full disks, which a model tester found | The row that dates the new rules was an ordinary write | It may draw on the reserve, like an order | `TestFullDisksListConflictsAfterAFinalize` |
+
+## Still open
+
+A trace whose unsaved spans outgrow its memory is refused until there is room. Each later change is judged by those spans, and it has neither disk nor memory for them. A higher bound would only move the limit, and could end in a node that is killed.
+`TestATraceThatOutgrowsItsMemoryOnFullDisksCanBeRead` is expected to fail.

@@ -87,6 +87,12 @@ func (s *Resolver) lookUp(ctx context.Context, by records.Author, one *pb.Resolv
 	if err != nil {
 		return nil, err
 	}
+	// New rules can alter what a restore discards, and what is linked, with no new version of any key.
+	if since, err := s.rollbacks.RulesSince(ctx, scope.GetPass()); err != nil {
+		return nil, err
+	} else if reviewed := hlc.Timestamp(req.GetAsOf()); reviewed != 0 && reviewed < since {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "an upgrade has traced rollback %s again since %s; look at the conflict again, and give its as_of (--as-of)", rec.ID, reviewed)
+	}
 	entry, err := s.trace.Entry(ctx, scope.GetPass(), hlc.Timestamp(scope.GetAsOf()), req.GetKey())
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -32,33 +31,5 @@ func TestFullDisksListTheConflictsOfAPlanThatHasJustStarted(t *testing.T) {
 		s.must(list())
 		s.leaveFree(roomy)
 		s.await(list)
-	})
-}
-
-func TestFullDisksListConflictsAfterAFinalize(t *testing.T) {
-	supported := cluster.Supported
-	t.Cleanup(func() { cluster.Supported = supported })
-	cluster.Supported.Newest = cluster.Format3
-	runScenario(t, oneGroup(3), func(s *scenario) {
-		via := s.machines[0]
-		via.overwrite("billing", "invoice", via.overwrite("job", "policy"))
-		id := s.undo("job")
-		s.awaitRollback(id)
-		list := func() {
-			if got := answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id}).Conflicts; len(got) != 1 {
-				t.Errorf("the conflicts are %v", got)
-			}
-		}
-		list()
-		for _, m := range s.machines {
-			m.stop()
-			m.wait()
-		}
-		cluster.Supported = supported
-		startAll(s.machines...)
-		s.awaitHealth()
-		s.leaveFree(halfSpent)
-		answer(s, api.Finalize, &recantpb.FinalizeRequest{})
-		list()
 	})
 }

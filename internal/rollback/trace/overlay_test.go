@@ -79,7 +79,7 @@ func TestAPlanThatStartsOnFullDisksReadsLikeOneThatWasCopied(t *testing.T) {
 		w, _, _ := sparseWorld(seed)
 		w.plan, w.cut, w.packFrom = plan, cut, plan.packFrom
 		d := w.driver(t)
-		for upTo := cut + 1; upTo < end; upTo += 1 + hlc.Timestamp(rng.IntN(int(end) / 4)) {
+		for upTo := cut + 1; upTo < end; upTo += 1 + hlc.Timestamp(rng.IntN(int(end)/4)) {
 			for _, g := range w.groups {
 				if g.rows.full = rng.IntN(4) > 0; rng.IntN(3) == 0 {
 					g.lose()

@@ -121,3 +121,10 @@ func (g *Group) someKeys(from string) (keys []string, _ error) {
 	}
 	return keys, nil
 }
+
+// Trust has the group read the values that this Writer caches. It must be the last one made, and have committed nothing.
+func (w *Writer) Trust() {
+	w.group.mu.Lock()
+	defer w.group.mu.Unlock()
+	w.group.trusted = w.id
+}

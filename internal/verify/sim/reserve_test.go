@@ -4,11 +4,13 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -135,7 +137,7 @@ func TestAnOrderThatNoMajorityCanTakeIsRefusedAndJamsNothing(t *testing.T) {
 
 // loseLeaderAfterMissedOrders has a spent follower miss more orders than two appends hold, and then be needed for a majority,
 // with so many bytes free. It returns what a read gives within 30 seconds. The leader comes back, and so does room, before it returns.
-func (s *scenario) loseLeaderAfterMissedOrders(free uint64) (err error) {
+func (s *scenario) loseLeaderAfterMissedOrders(free uint64, lastly ...func(leader, via *machine)) (err error) {
 	leader, others := s.roles()
 	behind, via := others[0], others[1]
 	via.overwrite("job", "policy")
@@ -154,6 +156,9 @@ func (s *scenario) loseLeaderAfterMissedOrders(free uint64) (err error) {
 	behind.disk.SetFree(free)
 	behind.start()
 	time.Sleep(5 * time.Second)
+	for _, step := range lastly {
+		step(leader, via)
+	}
 	leader.kill()
 	read := func() error {
 		_, err := get(via, "policy")
@@ -198,7 +203,28 @@ func TestAFollowerWithNoRoomForItsBacklogMakesAMajorityForReads(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, keepingLog(64<<20), func(s *scenario) {
 		// It keeps 64 MiB free, so it has room for a new leader's first entry, but not for what comes before that.
-		knownbug.Shows(t, "backlog-with-no-room-makes-no-majority", s.loseLeaderAfterMissedOrders(65<<20))
+		succeed(s.t, s.loseLeaderAfterMissedOrders(65<<20))
+	})
+}
+
+// The next leader has an order that was acknowledged, and has not heard that it is committed.
+func TestAFollowerWithNoRoomMakesAMajorityForReadsBesideAnUnsettledEntry(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, keepingLog(64<<20), func(s *scenario) {
+		knownbug.Shows(t, "backlog-with-no-room-makes-no-majority", s.loseLeaderAfterMissedOrders(65<<20, func(leader, via *machine) {
+			heal := make(chan func(), 1)
+			cut := sync.OnceFunc(func() { heal <- s.cutOneWay(set(leader), set(via)) })
+			via.disk.Trap(func(op simdisk.Op) error {
+				if isLogSync(op) {
+					cut()
+				}
+				return nil
+			})
+			mustCall(leader, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{AllTime: true, Keys: []string{"other"}}})
+			defer (<-heal)()
+			leader.losePower(100)
+			s.network.Reset(leader.host, via.host)
+		}))
 	})
 }
 

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
@@ -35,4 +37,20 @@ func TestASuddenDelayDeposesNoLeaderAndFailsNoWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A cut link holds its bytes, so to the others this is a stall.
+func TestAStallOfUnderHalfASecondDeposesNoLeader(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		time.Sleep(5 * time.Second)
+		leader, _ := s.roles()
+		before, heal := s.elections(), s.isolate(leader)
+		time.Sleep(400 * time.Millisecond)
+		heal()
+		var deposed error
+		if time.Sleep(time.Second); s.elections() > before {
+			deposed = errors.New("there was an election")
+		}
+		knownbug.Shows(s.t, "short-stall-deposes-leader", deposed)
+	})
 }

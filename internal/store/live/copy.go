@@ -10,23 +10,27 @@ import (
 )
 
 // Send passes emit the parts up to the floor, for another replica's Receive: their list, and then each file's
-// bytes. If there is no floor, or one of those parts is bad, the list is empty.
+// bytes. It fails at the first news of damage, so that its owner can mend the part. If a part is still bad
+// at the next call, the bad ones go as they are, for the sake of their sound blocks.
 func (d *Dir) Send(bypass bool, emit func([]byte) error) error {
+	known := d.BadBelowFloor()
 	l := d.holdFloor()
-	defer func() {
-		for _, p := range l.parts {
-			p.file.release()
-		}
-	}()
+	defer l.release()
 	if err := emit(l.encode()); err != nil {
 		return err
 	}
 	for _, p := range l.parts {
-		if err := p.file.send(bypass, emit); err != nil {
+		if err := p.file.send(bypass, known, emit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// BadBelowFloor reports whether a part up to the floor is known to be bad.
+func (d *Dir) BadBelowFloor() bool {
+	l := d.list.Load()
+	return slices.ContainsFunc(l.parts, func(p part) bool { return p.upTo <= l.floor && p.file.bad.Load() })
 }
 
 // SendNothing is Send of an empty Dir.
@@ -37,44 +41,66 @@ func (d *Dir) holdFloor() *list {
 	d.turn <- struct{}{}
 	defer func() { <-d.turn }()
 	l := d.list.Load()
-	parts := slices.DeleteFunc(slices.Clone(l.parts), func(p part) bool { return p.upTo > l.floor })
 	held := &list{floor: l.floor, proof: l.proof}
-	for _, p := range parts {
-		if p.file.acquire() {
-			held.parts = append(held.parts, p)
-			p.file.load() // a file that is open can be read after a sweep has deleted it
+	for _, p := range l.parts {
+		if p.upTo > l.floor {
+			break
 		}
+		if !p.file.acquire() { // the Dir has been closed
+			held.release()
+			return &list{}
+		}
+		held.parts = append(held.parts, p)
+		p.file.open() // a file that is open can be read after a sweep has deleted it
 	}
-	if len(parts) > 0 && len(held.parts) == len(parts) && !slices.ContainsFunc(parts, func(p part) bool { return p.file.bad.Load() }) {
-		return held
+	if len(held.parts) == 0 {
+		return &list{}
 	}
-	for _, p := range held.parts {
+	return held
+}
+
+func (l *list) release() {
+	for _, p := range l.parts {
 		p.file.release()
 	}
-	return &list{}
 }
 
 // total returns the length of a finished file, without the zeros at its end.
 func (s *size) total() int64 { return s.end + int64(s.blocks)*indexEntryBytes }
 
-func (f *file) send(bypass bool, emit func([]byte) error) error {
+func (f *file) send(bypass, evenIfBad bool, emit func([]byte) error) error {
+	unreadable := fmt.Errorf("%s cannot be read whole", f.path)
 	h, s := f.load()
-	unreadable := fmt.Errorf("%s cannot be read", f.path)
-	if h == nil {
-		return unreadable
-	}
-	for offset := int64(0); offset < s.total(); offset += direct.MaxBytes {
-		var data []byte
-		direct.ReadAll([]direct.Range{h.rangeOf(offset, min(offset+direct.MaxBytes, s.total()), bypass)}, func(_ int, read []byte) { data = slices.Clone(read) })
-		if data == nil {
-			f.bad.Store(true)
+	if h == nil || f.forged.Load() {
+		if !evenIfBad || !f.bad.Load() {
 			return unreadable
+		}
+		return sendZeros(f.size.Load().total(), emit)
+	}
+	var data []byte
+	for next, sound := 0, true; next < s.blocks; {
+		if data, next, sound = h.readRun(data, s, next, bypass, func(hlc.Timestamp, []byte) {}); !sound {
+			if f.bad.Store(true); !evenIfBad {
+				return unreadable
+			}
 		}
 		if err := emit(data); err != nil {
 			return err
 		}
 	}
+	for piece := range slices.Chunk(s.index, direct.MaxBytes) {
+		if err := emit(piece); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+func sendZeros(count int64, emit func([]byte) error) (err error) {
+	for ; count > 0 && err == nil; count -= direct.MaxBytes {
+		err = emit(make([]byte, min(count, direct.MaxBytes)))
+	}
+	return err
 }
 
 // Arrival is another replica's parts, durable but not listed. It ends with Discard.
@@ -84,6 +110,7 @@ type Arrival struct {
 }
 
 // Receive stores what Send emitted, which next returns piece by piece. It has create run the writing of each file.
+// It reads the files back, and marks those that are bad.
 func (d *Dir) Receive(bypass bool, next func() ([]byte, error), create func(path string, like Likeness, write func() error) error) (*Arrival, error) {
 	encoded, err := next()
 	if err != nil {
@@ -100,6 +127,8 @@ func (d *Dir) Receive(bypass bool, next func() ([]byte, error), create func(path
 			a.Discard()
 			return nil, err
 		}
+		sound, _ := f.check(bypass, func(hlc.Timestamp, []byte) error { return nil })
+		f.bad.Store(!sound)
 	}
 	return a, nil
 }

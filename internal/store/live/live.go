@@ -229,7 +229,5 @@ func (d *Dir) change(proof func() []byte, edit func(*list) (*list, error)) error
 
 // Close closes the files. Later reads find nothing.
 func (d *Dir) Close() {
-	for _, p := range d.list.Swap(&list{}).parts {
-		p.file.release()
-	}
+	d.list.Swap(&list{}).release()
 }

@@ -23,6 +23,7 @@ type run struct {
 	size        *size
 	first, last int
 	wanted      []hlc.Timestamp
+	wasRead     bool
 }
 
 // Read visits the records that it has of some ascending versions, in any order. It asks for them all at
@@ -53,6 +54,11 @@ func (d *Dir) read(readAll func([]direct.Range, direct.Visitor), versions []hlc.
 		versions = versions[count:]
 	}
 	readAll(ranges, func(i int, data []byte) { runs[i].visit(data, visit) })
+	for i := range runs {
+		if !runs[i].wasRead {
+			runs[i].file.bad.Store(true)
+		}
+	}
 }
 
 func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {
@@ -64,7 +70,7 @@ func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {
 		if n := len(runs) - 1; n >= 0 && runs[n].file == f && runs[n].reaches(block) {
 			runs[n].last, runs[n].wanted = block, versions[i-len(runs[n].wanted):i+1]
 		} else {
-			runs = append(runs, run{f, s, block, block, versions[i : i+1]})
+			runs = append(runs, run{file: f, size: s, first: block, last: block, wanted: versions[i : i+1]})
 		}
 	}
 	return runs
@@ -90,6 +96,7 @@ func (h *handles) rangeOf(offset, end int64, bypass bool) direct.Range {
 
 // visit passes on the wanted records in the run's bytes. It does not look at the blocks in between.
 func (r *run) visit(data []byte, visit Visitor) {
+	r.wasRead = true
 	x, wanted := r.size.index, r.wanted
 	start := x.offset(r.first)
 	for block := r.first; block <= r.last; block++ {
@@ -145,19 +152,26 @@ func (f *file) check(bypass bool, visit func(hlc.Timestamp, []byte) error) (soun
 	sound = s.index.blocks() == s.blocks
 	var data []byte
 	for next := 0; sound && err == nil && next < s.blocks; {
-		r := run{file: f, size: &s, first: next, last: next}
-		for r.last+1 < s.blocks && r.reaches(r.last+1) {
-			r.last++
-		}
-		sound = false
-		direct.ReadAll([]direct.Range{r.rangeIn(h, bypass)}, func(_ int, read []byte) { data, sound = append(data[:0], read...), true })
-		for start := s.index.offset(r.first); sound && next <= r.last; next++ {
-			sound = eachInBlock(data[s.index.offset(next)-start:s.endOf(next)-start], func(version hlc.Timestamp, record []byte) {
-				if err == nil {
-					err = visit(version, record)
-				}
-			})
-		}
+		data, next, sound = h.readRun(data, &s, next, bypass, func(version hlc.Timestamp, record []byte) {
+			if err == nil {
+				err = visit(version, record)
+			}
+		})
 	}
 	return sound, err
+}
+
+// readRun reads some blocks from the first on into buf, and visits their records. What cannot be read is zeros.
+func (h *handles) readRun(buf []byte, s *size, first int, bypass bool, visit Visitor) (data []byte, next int, sound bool) {
+	r := run{size: s, first: first, last: first}
+	for r.last+1 < s.blocks && r.reaches(r.last+1) {
+		r.last++
+	}
+	where := r.rangeIn(h, bypass)
+	data, sound = append(buf[:0], make([]byte, where.End-where.Offset)...), true
+	direct.ReadAll([]direct.Range{where}, func(_ int, read []byte) { copy(data, read) })
+	for block := first; sound && block <= r.last; block++ {
+		sound = eachInBlock(data[s.index.offset(block)-where.Offset:s.endOf(block)-where.Offset], visit)
+	}
+	return data, r.last + 1, sound
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 func TestAListOnABadSectorCountsAsLost(t *testing.T) {
@@ -21,5 +23,23 @@ func TestAListOnABadSectorCountsAsLost(t *testing.T) {
 	})), "/")
 	if check(t, err); d.Floor() != 0 {
 		t.Errorf("the floor is %d", d.Floor())
+	}
+}
+
+func TestAReadMarksAPartWithABadSector(t *testing.T) {
+	d, err := Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})), "/")
+	check(t, err)
+	b, err := d.Build(0, false)
+	check(t, err)
+	check(t, b.Add(1, []byte("kit")))
+	check(t, b.Finish(1, noProof))
+	d.Read([]hlc.Timestamp{1}, false, func(hlc.Timestamp, []byte) { t.Error("it was read") })
+	if !d.Parts()[0].Bad {
+		t.Error("the part will not be built again")
 	}
 }

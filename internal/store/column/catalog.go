@@ -147,17 +147,30 @@ func (k catalog) find(version hlc.Timestamp) (found Entry, err error) {
 }
 
 // writeCatalog durably writes the entries of all but the last of some segments, of which the first has the given number.
+// For the column's own generation, the output must be locked. The caller syncs the directory.
 func (c *Column) writeCatalog(generation uint64, from, number int, segments []Segment) error {
 	var data []byte
 	for i, desc := range segments[:len(segments)-1] {
 		data = Entry{number + i, desc, segments[i+1].First}.Append(data)
 	}
-	file, err := c.fs.OpenReadWrite(c.catalogPath(generation), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	path := c.catalogPath(generation)
+	write := func() error {
+		file, err := c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(data, int64(number-from)*entryBytes)
+		return errors.Join(err, file.SyncData(), file.Close())
+	}
+	if err := write(); !codec.IsBadSector(err) { // the system reads a page before it changes part of it
 		return err
 	}
-	_, err = file.WriteAt(data, int64(number-from)*entryBytes)
-	return errors.Join(err, file.SyncData(), file.Close())
+	if err := renew(c.fs, path); err != nil {
+		return err
+	}
+	k := c.catalog()
+	_ = k.each(k.Held(), k.Listed, func(Entry) {}) // what was lost shows in Damaged
+	return write()
 }
 
 // listing returns the extent once all but the most recent of some segments, which follow it, are in the catalog.

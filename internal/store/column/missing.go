@@ -100,7 +100,10 @@ func (r *Refill) Finish() (int, error) {
 	}
 	k := c.catalog()
 	slices.Reverse(r.arrived)
-	if err := c.writeCatalog(k.generation, k.From, k.Held()-count, append(r.arrived, Segment{First: k.HeldFrom})); err != nil {
+	c.output.lock()
+	err := c.writeCatalog(k.generation, k.From, k.Held()-count, append(r.arrived, Segment{First: k.HeldFrom}))
+	c.output.unlock()
+	if err != nil {
 		return 0, err
 	}
 	if err := durable.SyncDir(c.fs, c.opts.Dir); err != nil {

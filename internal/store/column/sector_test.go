@@ -32,3 +32,27 @@ func TestAnHeirInheritsABadSectorAsDamage(t *testing.T) {
 		}
 	}
 }
+
+// The system reads a page before it changes part of it, so a bad sector fails appends too, until the file is replaced.
+func TestACatalogGrowsPastABadSector(t *testing.T) {
+	bad := ""
+	c := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			bad = ""
+		} else if op.Path == bad && (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileWriteAt) {
+			return syscall.EIO
+		}
+		return nil
+	})), State{})
+	c.opts.RecentSegments = 2
+	before := fill(t, c, 0, 1000).Listed
+	bad = c.catalogPath(0)
+	after := fill(t, c, 1000, 2000).Listed
+	if before == 0 || after == before {
+		t.Fatalf("the catalog went from %d entries to %d", before, after)
+	}
+	check(t, c.catalog().each(before, after, func(Entry) {}))
+	if !c.Damaged() {
+		t.Error("the entries that were lost will not be mended")
+	}
+}

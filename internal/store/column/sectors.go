@@ -17,6 +17,14 @@ const (
 	sectorAttempts = 3
 )
 
+// renew replaces a file with a copy, which is on other sectors. The caller syncs the directory.
+func renew(disk vfs.FS, path string) error {
+	if err := copyWhole(disk, path, path+".new"); err != nil {
+		return err
+	}
+	return disk.Rename(path+".new", path)
+}
+
 // copyWhole is copyFile for all of a file.
 func copyWhole(disk vfs.FS, from, to string) error {
 	return copyFile(disk, from, to, math.MaxInt64, nil)

@@ -162,6 +162,10 @@ func TestAnArchivedIndexOutlastsAnOutageAndIsBuiltAgainIfItIsLost(t *testing.T) 
 		for name := range objects {
 			a.shelf.Replace(name, nil)
 		}
+		a.shelf.Replace("markers/m", nil) // as if the folder were not mounted
+		requireUnavailable(t, m.Group, lookUp())
+		same(t, "the stubs", indexFiles(m.Group), stubs)
+		a.shelf.Replace("markers/m", []byte("m"))
 		check(t, lookUp())
 		a.checkReaders(t, m.Group)
 		same(t, "the parts that were built again leave too", must(m.work.Shrink(t.Context(), unpaced))(t), true)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -57,7 +58,7 @@ func (a *Archive) OpenDerived(ticket []byte) *Derived {
 	return d
 }
 
-// ReadAt fills buf with bytes that it has checked.
+// ReadAt fills buf with bytes that it has checked. A place that lacks the marker, such as a folder that is not mounted, gives no ErrBad.
 func (d *Derived) ReadAt(buf []byte, offset int64) error {
 	if offset < d.end || offset > d.end+chunkBytes {
 		d.start = offset
@@ -72,7 +73,10 @@ func (d *Derived) ReadAt(buf []byte, offset int64) error {
 		if run := d.end - d.start; run > chunkBytes {
 			piece.Prefetch(at+n, min(at+n+min(run, derivedAheadBytes), piece.bundle.Size))
 		}
-		if err := piece.ReadAt(buf[:n], at); err != nil {
+		if err := piece.ReadAt(buf[:n], at); errors.Is(err, ErrBad) {
+			_, absent := piece.archive.Present(piece.archive.ctx, Job{Pause: func() {}})
+			return cmp.Or(absent, err)
+		} else if err != nil {
 			return err
 		}
 		buf, offset = buf[n:], offset+n

@@ -78,7 +78,8 @@ func (f *file) send(bypass, evenIfBad bool, emit func([]byte) error) error {
 		return sendZeros(f.size.Load().total(), emit)
 	}
 	var data []byte
-	for next, sound := 0, true; next < s.blocks; {
+	for next := 0; next < s.blocks; {
+		var sound bool
 		if data, next, sound = h.readRun(data, s, next, bypass, func(hlc.Timestamp, []byte) {}); !sound {
 			if f.bad.Store(true); !evenIfBad {
 				return unreadable

@@ -168,7 +168,9 @@ func (h *handles) readRun(buf []byte, s *size, first int, bypass bool, visit Vis
 		r.last++
 	}
 	where := r.rangeIn(h, bypass)
-	data, sound = append(buf[:0], make([]byte, where.End-where.Offset)...), true
+	length := int(where.End - where.Offset)
+	data, sound = slices.Grow(buf[:0], length)[:length], true
+	clear(data)
 	direct.ReadAll([]direct.Range{where}, func(_ int, read []byte) { copy(data, read) })
 	for block := first; sound && block <= r.last; block++ {
 		sound = eachInBlock(data[s.index.offset(block)-where.Offset:s.endOf(block)-where.Offset], visit)

@@ -13,7 +13,7 @@ var errInputChanged = errors.New("the file changed while it was being read; wait
 func (a *app) open(name string) (io.ReadCloser, error) {
 	if name == "-" {
 		if file, ok := a.stdin.(*os.File); ok {
-			return io.NopCloser(unchanging(file)), nil
+			return unclosed{unchanging(file)}, nil
 		}
 		return io.NopCloser(a.stdin), nil
 	}
@@ -24,6 +24,11 @@ func (a *app) open(name string) (io.ReadCloser, error) {
 	return unchanging(file), nil
 }
 
+// unclosed is io.NopCloser, but lets a file be told from a pipe.
+type unclosed struct{ io.ReadSeeker }
+
+func (unclosed) Close() error { return nil }
+
 // unchangedFile gives only what a regular file held when it was opened. Without it, a file that is written
 // again would end early, in the middle of a row perhaps, or go on with the rest of another row.
 type unchangedFile struct {
@@ -32,7 +37,7 @@ type unchangedFile struct {
 	opened fs.FileInfo
 }
 
-func unchanging(file *os.File) io.ReadCloser {
+func unchanging(file *os.File) io.ReadSeekCloser {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return file

@@ -17,6 +17,7 @@ const maxCells = 200_000
 var (
 	errWideRow   = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "a row has over %d cells", maxCells)
 	errBareQuote = recantpb.Invalidf(`a cell holds a quote; put the cell in quotes, and write the quote as ""`)
+	errCutRow    = recantpb.Invalidf("the piped input ends with no line end, so this row may have been cut short; end it with one, or name a file")
 	errOpenQuote = recantpb.Invalidf("a quoted cell is not closed, or text follows its closing quote")
 )
 
@@ -48,6 +49,8 @@ type csvReader struct {
 	separator byte
 	line      int // how many have been read
 	width     int // of the last row
+	// unended says that the last line had no line end.
+	unended bool
 }
 
 func newCSVReader(r io.Reader, separator byte) *csvReader {
@@ -59,7 +62,9 @@ func (r *csvReader) nextLine() (string, error) {
 		return "", scanError(r.lines)
 	}
 	r.line++
-	return r.lines.Text(), nil
+	line := r.lines.Text()
+	r.unended = !strings.HasSuffix(line, "\n") && !strings.HasSuffix(line, "\r")
+	return line, nil
 }
 
 // read returns the next row, or io.EOF. After any other error, it is not known where the next row begins.

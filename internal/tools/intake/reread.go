@@ -12,7 +12,8 @@ import (
 // rereader returns a function that gives r anew, from its present place, at each call. What cannot be rewound, such
 // as a pipe, is copied to a spool as it is read.
 func rereader(r io.Reader, copied *spool) func() (io.Reader, error) {
-	if file, ok := r.(io.Seeker); ok {
+	file, isFile := r.(io.Seeker)
+	if isFile {
 		if start, err := file.Seek(0, io.SeekCurrent); err == nil {
 			return func() (io.Reader, error) {
 				_, err := file.Seek(start, io.SeekStart)
@@ -21,8 +22,17 @@ func rereader(r io.Reader, copied *spool) func() (io.Reader, error) {
 		}
 	}
 	unread := io.MultiReader(io.TeeReader(r, copied)) // which does not ask a terminal for more after its end
-	return func() (io.Reader, error) { return io.MultiReader(copied.reader(), struct{ io.Reader }{unread}), nil }
+	return func() (io.Reader, error) {
+		whole := io.MultiReader(copied.reader(), struct{ io.Reader }{unread})
+		if isFile {
+			return pipedInput{whole}, nil
+		}
+		return whole, nil
+	}
 }
+
+// pipedInput is a file that cannot be rewound. It ends wherever its writer dies, with no error.
+type pipedInput struct{ io.Reader }
 
 // spool keeps the first chunkBytes that it is given in memory, and the rest in a temporary file.
 type spool struct {

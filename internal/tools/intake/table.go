@@ -132,6 +132,8 @@ func (t text) rows(h header) iter.Seq2[tableRow, error] {
 				continue
 			case !layout.AllRows && h.rivalledBy(row, belowID):
 				err = h.errRival(row)
+			case t.piped && reader.unended:
+				row.err = errCutRow
 			case !row.decoded() || h.keyHasNUL(row):
 				row.err = t.badBytes
 			case oneColumn && !row.cells[0].quoted && strings.Contains(row.cells[0].text, mark):

@@ -35,12 +35,14 @@ type text struct {
 	// badBytes is the error for a row that is not valid UTF-8.
 	badBytes error
 	// stop returns an error once no more rows should be read.
-	stop func() error
+	stop  func() error
+	piped bool
 }
 
 // openText decodes r as its byte-order mark says or, if it has none, as charset. The default is UTF-8.
 func openText(r io.Reader, charset string) (t text, err error) {
 	t.stop = func() error { return nil }
+	_, t.piped = r.(pipedInput)
 	if r, t.badBytes, err = decode(r, cmp.Or(charset, defaultCharset)); err != nil {
 		return t, err
 	}

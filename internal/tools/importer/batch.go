@@ -81,8 +81,8 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	}
 }
 
-// heldBytes is about how much of the records' values a batch holds at once.
-const heldBytes = 8 << 20
+// heldBytes is about how much of the records' values a batch holds at once. If large ones follow small ones, it is up to mostHeldBytes.
+const heldBytes, mostHeldBytes = 8 << 20, 128 << 20
 
 // withRecords yields each row while it has its record. A row's size says nothing of its record's,
 // so it has look find them a slice at a time, each sized by the one before.
@@ -98,7 +98,7 @@ func withRecords(rows []*Outcome, look func([]*Outcome)) iter.Seq[*Outcome] {
 				}
 				row.found.Value = nil
 			}
-			rows, n = rows[len(slice):], min(growth*n, 1+n*heldBytes/bytes)
+			rows, n = rows[len(slice):], min(growth*n, 1+n*heldBytes/bytes, mostHeldBytes/recantpb.MaxValueBytes)
 		}
 	}
 }

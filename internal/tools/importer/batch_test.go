@@ -22,3 +22,20 @@ func TestABatchHoldsFewOfItsRecordsAtOnce(t *testing.T) {
 		t.Errorf("%d rows of %d had their record", yielded, len(batch))
 	}
 }
+
+func TestLargeRecordsAfterSmallOnesAreNotAllHeld(t *testing.T) {
+	value, looked := make([]byte, 1<<20), 0
+	for range withRecords(pick(make([]Outcome, 2000), (*Outcome).pending), func(slice []*Outcome) {
+		large := 0
+		for _, row := range slice {
+			if looked++; looked > 300 {
+				row.found.Value, large = value, large+1
+			}
+		}
+		if large > 128 {
+			t.Fatalf("%d MiB are held", large)
+		}
+	}) {
+		continue
+	}
+}

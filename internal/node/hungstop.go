@@ -9,7 +9,10 @@ import (
 // hungStopSeconds is over what a stop spends on its callers and peers, and under the 30 s that the systemd unit allows it.
 const hungStopSeconds = 15
 
-var errHungStop = errors.New("the disk has stopped answering, so the node could not finish its stop; its next start is as after a crash")
+// longestStopSeconds also ends a hang that nothing notices, such as one that begins as the store is closed.
+const longestStopSeconds = 120
+
+var errHungStop = errors.New("the disk has stopped answering, or is very slow, so the node could not finish its stop; its next start is as after a crash")
 
 // unlessStopHangs waits for run. But once ctx has ended, it gives up if the disk goes on hanging, and the process must then exit.
 // Everything stays open and locked until it does, so no other process can have the files while a write may yet land.
@@ -21,7 +24,7 @@ func unlessStopHangs(ctx context.Context, diskHangs func() bool, run func() erro
 		return err
 	case <-ctx.Done():
 	}
-	for hung := 0; hung < hungStopSeconds; {
+	for hung, waited := 0, 0; hung < hungStopSeconds && waited < longestStopSeconds; waited++ {
 		select {
 		case err := <-done:
 			return err

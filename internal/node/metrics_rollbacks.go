@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +31,8 @@ type rollbackMetrics struct {
 	scrapes chan chan struct{}
 	// seen is nil on the other nodes.
 	seen atomic.Pointer[survey]
+	// listed is the last survey that got a list, in any term.
+	listed atomic.Pointer[survey]
 }
 
 // survey has, by ID, the rollbacks that are at work or have open conflicts.
@@ -86,7 +90,18 @@ func newRollbackMetrics(h *replica.Host, list listRollbacks) *rollbackMetrics {
 	return m
 }
 
+// unlisted stands for the rollbacks that may have started since the cluster last gave their list.
+const unlisted = "unknown (no list)"
+
+// failed is next for a survey that got no list.
+func (s survey) failed(now time.Time) survey {
+	next := survey{unlisted: {since: now}}
+	maps.Copy(next, s)
+	return next
+}
+
 // serveScrapes keeps the last survey while the cluster cannot answer, so a rollback that waits for lost shards counts as stalled.
+// It compares with that of the node's last term, so that new leaders do not keep restarting a stall's clock.
 func (m *rollbackMetrics) serveScrapes(ctx context.Context, _ *replica.Replica) {
 	seen := &survey{}
 	m.seen.Store(seen)
@@ -95,12 +110,13 @@ func (m *rollbackMetrics) serveScrapes(ctx context.Context, _ *replica.Replica) 
 		select {
 		case done := <-m.scrapes:
 			if time.Since(last) >= surveyGap {
+				next := new(seen.failed(time.Now()))
 				if rollbacks, err := m.listAll(ctx); err == nil {
-					next := new(seen.next(rollbacks, time.Now()))
-					m.seen.CompareAndSwap(seen, next)
-					seen = next
+					*next = cmp.Or(m.listed.Load(), seen).next(rollbacks, time.Now())
+					m.listed.Store(next)
 				}
-				last = time.Now()
+				m.seen.CompareAndSwap(seen, next)
+				seen, last = next, time.Now()
 			}
 			close(done)
 		case <-ctx.Done():

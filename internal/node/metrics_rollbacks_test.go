@@ -84,3 +84,30 @@ func TestARollbackThatCannotBeAskedAboutCountsAsStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestAStallShowsWithNoListAndAcrossTerms(t *testing.T) {
+	for _, failure := range []error{nil, errors.New("some shards have no leader")} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &rollbackMetrics{scrapes: make(chan chan struct{}, 1)}
+			m.list = func(context.Context, records.Author, *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
+				return &recantpb.ListRollbacksResponse{Rollbacks: []*recantpb.Rollback{{Id: "r", State: recantpb.RollbackState_ROLLBACK_STATE_RUNNING}}}, failure
+			}
+			registry := prometheus.NewRegistry()
+			registry.MustRegister(m)
+			term, end := context.WithCancel(t.Context())
+			defer end()
+			go m.serveScrapes(term, nil)
+			synctest.Wait()
+			_, _ = registry.Gather() // the next is checked
+			if failure == nil {
+				end()
+				synctest.Wait()
+				go m.serveScrapes(t.Context(), nil)
+			}
+			time.Sleep(time.Hour)
+			if got, err := registry.Gather(); err != nil || len(got) != 1 || got[0].Metric[0].Gauge.GetValue() != 3600 {
+				t.Errorf("when the list gives %v, a scrape has %v (%v)", failure, got, err)
+			}
+		})
+	}
+}

@@ -53,9 +53,7 @@ func recorded[Resp any](ctx context.Context, s *Service, c Caller, writes []*rec
 	if err != nil && !isTransient(err) {
 		return nil, err
 	}
-	for _, w := range writes {
-		s.owe(c, w)
-	}
+	s.owe(ctx, c, writes)
 	resp, err := act()
 	if err != nil {
 		return resp, err

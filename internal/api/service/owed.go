@@ -1,17 +1,21 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -30,6 +34,8 @@ type debt struct {
 	Subject string `json:"subject"`
 	// Write is a recantpb.Write, whose idempotency key makes it one with the call's own attempts.
 	Write []byte `json:"write"`
+	// Asked is about when, if other nodes may owe it too.
+	Asked uint64 `json:"asked,omitzero"`
 
 	request string
 }
@@ -40,15 +46,44 @@ type owed struct {
 	debts []debt
 }
 
-// owe must come before the act that w records. A disk that cannot take the note does not stop an operator from mending the cluster.
-func (s *Service) owe(c Caller, w *recantpb.Write) {
-	late := &recantpb.Write{Op: w.Op, Key: w.Key, Value: w.Value, Actor: w.Actor, Overwrite: w.Overwrite, IdempotencyKey: w.IdempotencyKey}
-	if late.Reason = fmt.Sprintf("%s (asked at %s)", w.Reason, s.deps.Signer.Now().UTC().Format(time.RFC3339)); checkReason(late.Reason) != nil {
-		late.Reason = w.Reason
+// owe must come before the act that the writes record. Disks that cannot take the note do not stop an operator from mending the cluster.
+func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write) {
+	if len(writes) == 0 {
+		return
 	}
-	encoded, _ := late.MarshalVT() // it cannot fail
+	now, shared := s.deps.Signer.Now(), s.ShareDebts != nil && s.deps.Router.Layout().ActiveFormat() >= cluster.Format4
+	var debts []debt
+	for _, w := range writes {
+		late := &recantpb.Write{Op: w.Op, Key: w.Key, Value: w.Value, Actor: w.Actor, Overwrite: w.Overwrite, IdempotencyKey: w.IdempotencyKey}
+		if late.Reason = fmt.Sprintf("%s (asked at %s)", w.Reason, now.UTC().Format(time.RFC3339)); checkReason(late.Reason) != nil {
+			late.Reason = w.Reason
+		}
+		d := debt{Subject: c.claims.Subject, request: string(w.IdempotencyKey)}
+		d.Write, _ = late.MarshalVT() // it cannot fail
+		if shared {
+			d.Asked = uint64(max(hlc.FromTime(now), s.deps.Clock.Latest()))
+		}
+		debts = append(debts, d)
+	}
+	s.addDebts(debts)
+	if text, err := json.Marshal(debts); err == nil && shared {
+		s.ShareDebts(ctx, text)
+	}
+}
+
+// TakeDebts takes on what another node's ShareDebts was given.
+func (s *Service) TakeDebts(text []byte) error {
+	debts, err := decodeDebts(text)
+	s.addDebts(debts)
+	return err
+}
+
+func (s *Service) addDebts(added []debt) {
 	s.changeDebts(func(debts []debt) []debt {
-		return append(without(debts, string(w.IdempotencyKey)), debt{c.claims.Subject, encoded, string(w.IdempotencyKey)})
+		for _, d := range added {
+			debts = append(without(debts, d.request), d)
+		}
+		return debts
 	})
 }
 
@@ -83,19 +118,24 @@ func (s *Service) LoadDebts() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var debts []debt
-	if err := cmp.Or(err, json.Unmarshal(text, &debts)); err != nil {
-		return err
+	if err == nil {
+		s.owed.debts, err = decodeDebts(text)
+	}
+	return err
+}
+
+func decodeDebts(text []byte) (debts []debt, _ error) {
+	if err := json.Unmarshal(text, &debts); err != nil {
+		return nil, err
 	}
 	for i, d := range debts {
 		w, err := d.write()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		debts[i].request = string(w.IdempotencyKey)
 	}
-	s.owed.debts = debts
-	return nil
+	return debts, nil
 }
 
 // PayDebts records what is owed as soon as the shards allow, until ctx ends.
@@ -106,11 +146,30 @@ func (s *Service) PayDebts(ctx context.Context) {
 		s.owed.mu.Unlock()
 		for _, d := range debts {
 			w, _ := d.write() // it has been decoded or encoded before
-			attempt, cancel := context.WithTimeout(ctx, recordBeforeFor)
-			failure := s.deps.Records.Write(attempt, records.Author{Subject: d.Subject}, []*recantpb.Write{w})[0].Error
-			if cancel(); failure == nil || !isTransient(failure) {
+			if s.pay(ctx, d, w) {
 				s.settle(w)
 			}
 		}
 	}
+}
+
+// pay reports whether the debt is over.
+func (s *Service) pay(ctx context.Context, d debt, w *recantpb.Write) bool {
+	ctx, cancel := context.WithTimeout(ctx, recordAfterFor)
+	defer cancel()
+	by := records.Author{Subject: d.Subject}
+	if d.Asked != 0 { // another node may have paid it, longer ago than idempotency keys are kept
+		if _, err := s.systemRead(ctx, w.Key, 0); err != nil {
+			return false
+		}
+		// If only the history cannot be read, a second record is better than none.
+		since, err := s.deps.Audits.Page(ctx, by, &recantpb.AuditRequest{Keys: []string{w.Key}, From: d.Asked, Limit: recantpb.DefaultPageRows})
+		if err == nil && slices.ContainsFunc(since.Changes, func(c *recantpb.Change) bool {
+			return c.Actor == cmp.Or(w.Actor, d.Subject) && bytes.Equal(c.Value, w.Value) && strings.HasPrefix(w.Reason, c.Reason)
+		}) {
+			return true
+		}
+	}
+	failure := s.deps.Records.Write(ctx, by, []*recantpb.Write{w})[0].Error
+	return failure == nil || !isTransient(failure)
 }

@@ -71,6 +71,9 @@ type Router interface {
 
 // Service serves the public calls. It is safe for concurrent use.
 type Service struct {
+	// ShareDebts, if it is set before use, passes owed records to other nodes' TakeDebts.
+	ShareDebts func(ctx context.Context, text []byte)
+
 	deps    Deps
 	metrics *metrics
 	shares  admit.Shares

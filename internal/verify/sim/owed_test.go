@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,14 @@ import (
 )
 
 func TestAVouchIsRecordedThoughItsNodeRestartsFirst(t *testing.T) {
+	interruptAVouch(t, (*machine).kill)
+}
+
+func TestAVouchIsRecordedThoughItsNodeLosesItsNote(t *testing.T) {
+	interruptAVouch(t, func(m *machine) { m.lose(path.Join(path.Dir(dataDir), "owed")) })
+}
+
+func interruptAVouch(t *testing.T, end func(*machine)) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		dead, others := s.powerCut()
 		time.Sleep(5 * time.Second)
@@ -22,7 +31,7 @@ func TestAVouchIsRecordedThoughItsNodeRestartsFirst(t *testing.T) {
 		})
 		go func() { _, _ = call(others[0], api.Vouch, &recantpb.VouchRequest{All: true}) }() // it is cut off
 		<-began
-		others[0].kill()
+		end(others[0])
 		others[0].start()
 		dead.start()
 		s.awaitHealth()

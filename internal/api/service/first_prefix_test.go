@@ -54,3 +54,10 @@ func TestAFirstPrefixIsTheOnlyRename(t *testing.T) {
 	wantRename(t, &auth.Provider{}, &auth.Provider{SubjectPrefix: "sso:", SubjectClaim: "employee"}, "subject_claim cannot change")
 	wantRename(t, &auth.Provider{SubjectPrefix: "oidc:"}, &auth.Provider{SubjectPrefix: "o"}, "subject_prefix cannot change")
 }
+
+func TestAFirstSubjectClaimMustNotBeOneThatUsersEdit(t *testing.T) {
+	editable := &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "preferred_username"}
+	wantRename(t, nil, editable, "could then act under another's name")
+	wantRename(t, editable, editable, "")
+	wantRename(t, nil, &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "employee"}, "")
+}

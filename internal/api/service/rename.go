@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -14,9 +15,15 @@ import (
 // can be a user's present one, whenever it was suspended, so only the operator can say that it is not.
 const newNameReason = "new-name"
 
+// editableClaims are the standard claims of a user's profile that could pass for a name.
+var editableClaims = []string{"name", "given_name", "middle_name", "family_name", "nickname", "preferred_username", "phone_number"}
+
 // checkNaming refuses new names for the provider's users, but for the first prefix of settings from release 0.1.0.
 func (s *Service) checkNaming(ctx context.Context, c Caller, p *auth.Policy, next auth.Naming) error {
 	switch old, set := p.Naming(); {
+	case !set && slices.Contains(editableClaims, next.Claim):
+		return recantpb.Invalidf(`users can commonly edit the claim %q, and could then act under another's name; subject_claim cannot change later, `+
+			`so choose "sub", "email", or a claim that only administrators assign`, next.Claim)
 	case !set || old == next:
 		return nil
 	case old.Claim != next.Claim:

@@ -4,5 +4,5 @@
 - **How it showed:** After the clocks had been two hours ahead for a moment, an hour's token stayed expired, and new ten-second tokens did not expire.
 - **Cause:** Expiry went by the hybrid clock, which never goes back.
 - **Fix:** Expiry goes by the agreed time. The hybrid clock still orders tokens and revocations. The policy notes the latest expiry among the revocations that it has dropped, so none of those tokens comes back.
-- **Cost:** If most clocks are set back, tokens that had expired by the later time are good again, and one that was issued while they were ahead lasts that much longer.
+- **Cost:** If most clocks are set back, tokens that had expired by the later time are good again. Those issued while they were ahead have [their own page](setback-lengthens-tokens.md).
 - **Test:** `TestTokensExpireByTheAgreedTimeOnceTheClocksAreMended`.

@@ -3,8 +3,11 @@ package auth
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 func TestSealedTextIsHiddenAndCannotBeAltered(t *testing.T) {
@@ -29,5 +32,40 @@ func TestSealedTextIsHiddenAndCannotBeAltered(t *testing.T) {
 				t.Errorf("opened after damage at byte %d", i)
 			}
 		}
+	}
+}
+
+func TestANewAuthorityReplacesTheKeyForReceipts(t *testing.T) {
+	ids, errIDs := cluster.NewIdentities(&cluster.Layout{Nodes: []cluster.Node{{Name: "n1", HTTP: "127.0.0.1:1", GRPC: "127.0.0.1:2"}}})
+	next, errNext := cluster.NewAuthority("next")
+	if err := errors.Join(errIDs, errNext); err != nil {
+		t.Fatal(err)
+	}
+	id, finalized := ids[0], true
+	start := func() *Signer {
+		s := NewSigner(id.TokenKey, "c1", time.Now)
+		s.SealWith(id.SealingSeeds(), func() bool { return finalized })
+		return s
+	}
+	opens := func(a, b Sealer) bool { _, ok := a.Open(b.Seal("text")); return ok }
+	agree := func(a, b *Signer) bool { return opens(a.Sealer(), b.Sealer()) && opens(b.Sealer(), a.Sealer()) }
+	leaked := NewSigner(id.TokenKey, "c1", time.Now) // which is also as release 0.3.0 seals
+	last := start()
+	for i, pass := range []func(cluster.Authority) error{id.Trust, id.Use, id.Forget} {
+		if err := pass(next); err != nil || !agree(last, start()) {
+			t.Fatalf("nodes differ during pass %d: %v", i+1, err)
+		}
+		last = start()
+	}
+	if opens(last.Sealer(), leaked.Sealer()) || !opens(last.LastingSealer(), leaked.LastingSealer()) {
+		t.Error("the old key must open auditors' cursors, and nothing else")
+	}
+	finalized = false
+	upgraded := start()
+	if !agree(upgraded, leaked) {
+		t.Error("nodes differ during an upgrade")
+	}
+	if finalized = true; !agree(upgraded, last) || !opens(upgraded.Sealer(), leaked.Sealer()) {
+		t.Error("the finalize fails reads that are under way")
 	}
 }

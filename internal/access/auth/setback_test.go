@@ -53,3 +53,19 @@ func TestARescueTokenLastsAnHourThoughTheTimeIsSetBack(t *testing.T) {
 		wantCode(t, s, "after it", token, unauthenticated)
 	})
 }
+
+func TestAShortTokenDoesNotLastForAsLongAsTheTimeIsSetBack(t *testing.T) {
+	var clock movableClock
+	clock.skip(24 * time.Hour)
+	s := NewSigner(testKey(1), "c1", clock.now)
+	short, _, errShort := s.Issue(Grant{Subject: "job", Roles: AllRoles, TTL: time.Hour})
+	long, _, errLong := s.Issue(Grant{Subject: "ann", Roles: AllRoles, TTL: 30 * 24 * time.Hour})
+	if err := errors.Join(errShort, errLong); err != nil {
+		t.Fatal(err)
+	}
+	clock.skip(-30 * time.Minute)
+	wantCode(t, s, "after a small setback", short, accepted)
+	clock.skip(-23 * time.Hour)
+	wantCode(t, s, "an hour's token", short, unauthenticated)
+	wantCode(t, s, "a month's", long, accepted)
+}

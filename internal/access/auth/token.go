@@ -22,6 +22,9 @@ import (
 // MaxTokenBytes keeps a token within the header size that common proxies accept.
 const MaxTokenBytes = 8000
 
+// A token outlasts a setback of the time by its own lifetime, or by leastSetback if that is more.
+const leastSetback = 5 * time.Minute
+
 // Grant is what a new token allows.
 type Grant struct {
 	Subject string
@@ -49,6 +52,8 @@ type Claims struct {
 
 	issued  time.Time
 	lineage Lineage
+	// notBefore keeps one of the cluster's own tokens from lasting much longer if the time is set back.
+	notBefore time.Time
 	// name is what a provider calls the subject.
 	name string
 	// said is the payload of a provider's token, in which earlier settings may find other names.
@@ -111,9 +116,11 @@ type Signer struct {
 	// Stamp orders tokens and revocations. Unlike the time, it never goes back, so it may be far ahead. Set it before use.
 	Stamp func() time.Time
 
-	// key is generation 0's. It seals cursors even after it is retired.
+	lasting, renewed Sealer
+	mayReseal        func() bool
+
+	// key is generation 0's. It seals auditors' cursors even after it is retired.
 	key       ed25519.PrivateKey
-	sealing   sealingKeys
 	clusterID string
 	now       func() time.Time
 	verified  *cache
@@ -126,7 +133,7 @@ type Signer struct {
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
 	sure := func() error { return nil }
 	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, Stamp: now, key: key, clusterID: clusterID, now: now, verified: &cache{claims: map[string]*Claims{}}}
-	s.sealing = s.deriveSealingKeys()
+	s.lasting = Sealer{newSealingKey(key.Seed(), clusterID)}
 	s.signing.Store(&SigningKey{private: key})
 	_ = s.Adopt(0, nil) // there is nothing to decode
 	return s
@@ -157,6 +164,7 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 		},
 		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation, Lineage: g.Lineage,
 	}
+	p.NotBefore = jwt.NewNumericDate(p.ExpiresAt.Add(-g.TTL).Add(-max(g.TTL, leastSetback)))
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
 	if key.id != "" {
 		unsigned.Header["kid"] = key.id
@@ -202,7 +210,11 @@ func orError(claims *Claims, err error) (*Claims, error) {
 // Check returns an error with the code "unauthenticated" once claims have expired or been revoked, or their key withdrawn.
 // It is for connections that outlast the call to Verify.
 func (s *Signer) Check(claims *Claims) error {
-	if guessing := s.KnowsTime(); !s.now().Before(claims.Expires) {
+	guessing, now := s.KnowsTime(), s.now()
+	if now.Before(claims.notBefore) {
+		return cmp.Or(guessing, unauthenticatedf("the cluster's time has been set far back since the token was issued; get a new one"))
+	}
+	if !now.Before(claims.Expires) {
 		return cmp.Or(guessing, unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339)))
 	}
 	if !claims.lastsUntil.IsZero() && !time.Now().Before(claims.lastsUntil) {
@@ -305,6 +317,9 @@ func (p *payload) claims(key string) *Claims {
 	c := &Claims{
 		ID: p.ID, Subject: p.Subject, Roles: p.Roles, Prefixes: p.Prefixes, Expires: p.ExpiresAt.Time,
 		issued: time.Unix(0, p.IssuedNS), lineage: p.Lineage, key: key,
+	}
+	if p.NotBefore != nil {
+		c.notBefore = p.NotBefore.Time
 	}
 	if key != "" { // or the holder of a retired first key could claim a later generation
 		c.generation = p.Generation

@@ -9,7 +9,7 @@ import (
 
 // openAudit checks a question about history, and opens its page.
 func (s *Service) openAudit(c Caller, req *recantpb.AuditRequest) error {
-	if err := cmp.Or(c.checkFilter(req), s.checkTxn(req.Txn), s.openPage(&req.Limit, &req.Cursor)); err != nil {
+	if err := cmp.Or(c.checkFilter(req), s.checkTxn(req.Txn), openPageWith(s.deps.Signer.LastingSealer(), &req.Limit, &req.Cursor)); err != nil {
 		return err
 	}
 	if len(req.Keys) == 0 {
@@ -44,7 +44,7 @@ func (s *Service) Feed(ctx context.Context, c Caller, req *recantpb.FeedRequest)
 		if err := s.hideOutside(ctx, c, resp.Changes); err != nil {
 			return nil, err
 		}
-		s.seal(&resp.Cursor)
+		s.sealAudit(&resp.Cursor)
 		return resp, nil
 	})
 }

@@ -1,6 +1,9 @@
 package service
 
-import "github.com/harbor-mutual/recant/recantpb"
+import (
+	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/recantpb"
+)
 
 // maxCursorBytes is well above a sealed cursor that holds the longest key.
 const maxCursorBytes = 8 * recantpb.MaxKeyBytes
@@ -10,6 +13,10 @@ const maxCursorBytes = 8 * recantpb.MaxKeyBytes
 // Cursors are sealed because they hold a time and a key. An altered time would give a reader the
 // past, which takes the role auditor, and the key may be outside the caller's prefixes.
 func (s *Service) openPage(limit *uint32, cursor *string) error {
+	return openPageWith(s.deps.Signer.Sealer(), limit, cursor)
+}
+
+func openPageWith(sealer auth.Sealer, limit *uint32, cursor *string) error {
 	switch {
 	case *limit == 0:
 		*limit = recantpb.DefaultPageRows
@@ -20,7 +27,7 @@ func (s *Service) openPage(limit *uint32, cursor *string) error {
 		return nil
 	}
 	if len(*cursor) <= maxCursorBytes {
-		if text, ok := s.deps.Signer.Open(*cursor); ok {
+		if text, ok := sealer.Open(*cursor); ok {
 			*cursor = text
 			return nil
 		}
@@ -29,8 +36,13 @@ func (s *Service) openPage(limit *uint32, cursor *string) error {
 }
 
 // seal is the inverse of openPage, for the cursor of a reply.
-func (s *Service) seal(cursor *string) {
+func (s *Service) seal(cursor *string) { sealWith(s.deps.Signer.Sealer(), cursor) }
+
+// sealAudit is the inverse of openAudit.
+func (s *Service) sealAudit(cursor *string) { sealWith(s.deps.Signer.LastingSealer(), cursor) }
+
+func sealWith(sealer auth.Sealer, cursor *string) {
 	if *cursor != "" {
-		*cursor = s.deps.Signer.Seal(*cursor)
+		*cursor = sealer.Seal(*cursor)
 	}
 }

@@ -232,9 +232,9 @@ func (s *Service) Audit(ctx context.Context, c Caller, req *recantpb.AuditReques
 		if err := s.hideOutside(ctx, c, resp.Changes); err != nil {
 			return nil, err
 		}
-		s.seal(&resp.Cursor)
+		s.sealAudit(&resp.Cursor)
 		for i := range resp.Ahead {
-			s.seal(&resp.Ahead[i])
+			s.sealAudit(&resp.Ahead[i])
 		}
 		return resp, nil
 	})

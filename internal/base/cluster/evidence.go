@@ -45,3 +45,16 @@ func (id *Identity) holdEvidenceKey(a Authority) (int, error) {
 	id.EvidenceKeys = append(id.EvidenceKeys, seed)
 	return len(held), nil
 }
+
+// SealingSeeds returns the seeds of the keys for cursors and receipts, which go through the passes with those for evidence. The first seals.
+func (id *Identity) SealingSeeds() [][]byte {
+	if len(id.EvidenceKeys) == 0 {
+		return [][]byte{id.TokenKey.Seed()}
+	}
+	first, _ := id.evidenceSeed(nil) // a node with a damaged key does not start
+	seeds := slices.Clone(id.EvidenceKeys)
+	if at := slices.IndexFunc(seeds, func(s []byte) bool { return bytes.Equal(s, first) }); at >= 0 {
+		seeds[at] = id.TokenKey.Seed()
+	}
+	return seeds
+}

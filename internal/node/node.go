@@ -230,6 +230,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.RecordSteps = append(rollbacks.repairs.RecordSteps, n.signIn.Repair)
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.control.RepairPartitions, query.Repair)
+	rollbacks.repairs.Plan = n.keeper.Last
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay

@@ -91,11 +91,14 @@ func Repair(ctx context.Context, shards *repair.Shards) error {
 	for _, rows := range groups {
 		orphaned = orphaned || len(rows) > 0
 	}
-	if orphaned {
+	if err == nil {
 		err = shards.Records(ctx, listKey, func([]*recantpb.Record) error { orphaned = false; return nil })
 	}
-	if orphaned && err == nil {
-		_, err = shards.Put(ctx, listKey, 0, list{}, "a recovery has lost the list of indexes")
+	const reason = "a recovery has lost the list of indexes"
+	if err == nil && shards.PassesOver(listKey) { // the groups know no names
+		_, err = shards.Supersede(ctx, listKey, hlc.Max, list{}, reason)
+	} else if err == nil && orphaned {
+		_, err = shards.Put(ctx, listKey, 0, list{}, reason)
 	}
 	return err
 }

@@ -53,8 +53,8 @@ func (s *Suspensions) Repair(ctx context.Context, shards *repair.Shards) error {
 	var edits repair.Edits
 	for _, actor := range slices.Sorted(maps.Keys(newest)) {
 		o := newest[actor]
-		if o.on != recorded[actor].on && !shards.PassesOver(s.keyOfOrder(actor)) {
-			if o.version, err = s.recordAgain(ctx, shards, actor, recorded[actor].version, o.on); err != nil {
+		if o.on != recorded[actor].on || shards.PassesOver(s.keyOfOrder(actor)) {
+			if o.version, err = s.recordAgain(ctx, shards, actor, recorded[actor].version, o); err != nil {
 				return err
 			}
 		}
@@ -75,10 +75,14 @@ func (s *Suspensions) keyOfOrder(actor string) string {
 	return suspensionPrefix + actor
 }
 
-func (s *Suspensions) recordAgain(ctx context.Context, shards *repair.Shards, actor string, replaces hlc.Timestamp, on bool) (hlc.Timestamp, error) {
-	var doc any = suspension{actor, on, keptReason}
+func (s *Suspensions) recordAgain(ctx context.Context, shards *repair.Shards, actor string, replaces hlc.Timestamp, o order) (hlc.Timestamp, error) {
+	var doc any = suspension{actor, o.on, keptReason}
 	if actor == everybody {
-		doc = readOnly{on}
+		doc = readOnly{o.on}
+	}
+	if key := s.keyOfOrder(actor); shards.PassesOver(key) {
+		version, err := shards.Supersede(ctx, key, o.version, doc, keptReason)
+		return max(version, o.version), err
 	}
 	return shards.Put(ctx, s.keyOfOrder(actor), replaces, doc, keptReason)
 }

@@ -149,7 +149,12 @@ func (f *Follower) Repair(ctx context.Context, shards *repair.Shards) error {
 		return nil
 	})
 	if version, value := f.signer.Adopted(); err == nil && version > max(stored, unchecked+1) {
-		_, err = shards.Put(ctx, auth.PolicyKey, stored, json.RawMessage(value), "a recovery goes on from the newest copy")
+		const reason = "a recovery goes on from the newest copy"
+		if shards.PassesOver(auth.PolicyKey) {
+			_, err = shards.Supersede(ctx, auth.PolicyKey, version, json.RawMessage(value), reason)
+		} else {
+			_, err = shards.Put(ctx, auth.PolicyKey, stored, json.RawMessage(value), reason)
+		}
 	}
 	return err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -44,6 +45,8 @@ type Repairs struct {
 	// RecordSteps and then Steps run while no group serves. RecordSteps run again to mend deferred records, so they
 	// may act only through their Shards. Set both before the host runs.
 	RecordSteps, Steps []Step
+	// Plan returns the one that began the epoch, if this node has it. Set it before the host runs.
+	Plan func() *recovery.Plan
 	// OnGaps is given all the gaps once the groups serve, and again when one is added. Set it before the host runs.
 	OnGaps func(ctx context.Context, gaps []cluster.Gap) error
 }
@@ -98,7 +101,7 @@ func (s *Repairs) repair(ctx context.Context, since time.Time) error {
 }
 
 func (s *Repairs) shards(since time.Time) *Shards {
-	return &Shards{calls: s.calls, Layout: s.view.Layout(), since: since, unreadable: map[string]bool{}}
+	return &Shards{calls: s.calls, Layout: s.view.Layout(), plan: s.Plan(), since: since, unreadable: map[string]bool{}}
 }
 
 // document is a recovery as it is stored and audited.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -28,7 +29,7 @@ import (
 const pageRecords, pageBytes = 256, 4 << 20
 
 // unreadablePatience is how long a repair waits for a record to heal. One that no replica has must not keep every shard shut.
-// Before format 4 it cannot be deferred, so the repair waits on. A plan that knows of such a lack raises the format.
+// Before format 4 it cannot be deferred, so the repair waits on.
 const unreadablePatience = time.Minute
 
 // calls reach a group that awaits its repair, and so takes no others.
@@ -36,10 +37,10 @@ type calls struct {
 	rt     *route.Router
 	system *system.Records
 
-	rows, folders *route.Method[*pb.Query, *pb.Rows]
-	records       *route.Method[*pb.Query, *recantpb.ScanResponse]
-	put           *route.Method[*rollbackpb.PutRequest, *rollbackpb.PutResponse]
-	set           *route.Method[*pb.Rows, *pb.Rows]
+	rows, folders  *route.Method[*pb.Query, *pb.Rows]
+	records        *route.Method[*pb.Query, *recantpb.ScanResponse]
+	put, supersede *route.Method[*rollbackpb.PutRequest, *rollbackpb.PutResponse]
+	set            *route.Method[*pb.Rows, *pb.Rows]
 	// release ends the deferral of the record with a name.
 	release *route.Method[*pb.Row, *pb.Row]
 	// open ends the repair after the recovery with a stamp, unless that is zero. It replies with the last that has been repaired.
@@ -52,6 +53,7 @@ func newCalls(rt *route.Router, sys *system.Records) *calls {
 	c.folders = route.Register(rt, "repair.folders", route.Leader, reading(readFolders))
 	c.records = route.Register(rt, "repair.records", route.Leader, reading(readRecords))
 	c.put = route.Register(rt, "repair.put", route.Writes, c.handlePut)
+	c.supersede = route.Register(rt, "repair.supersede", route.Writes, c.handleSupersede)
 	c.set = route.Register(rt, "repair.set", route.Writes, c.handleSet)
 	c.release = route.Register(rt, "repair.release", route.Leader|route.Writes, handleRelease)
 	c.open = route.Register(rt, "repair.open", route.Writes, handleOpen)
@@ -62,6 +64,7 @@ func newCalls(rt *route.Router, sys *system.Records) *calls {
 type Shards struct {
 	*calls
 	Layout *cluster.Layout
+	plan   *recovery.Plan
 	// since is when this node began to try.
 	since time.Time
 	// trueAfter is the stamp of the last recovery that has been repaired.

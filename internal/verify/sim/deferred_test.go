@@ -77,8 +77,8 @@ func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 			t.Fatalf("the survivor should lack history: %v", plan)
 		}
 		s.applyUntilDone(left, plan)
-		if list, err := call(left, api.ListSuspensions, &recantpb.ListSuspensionsRequest{}); err == nil {
-			t.Fatalf("no replica should have the records of %v", list)
+		if list := answer(s, api.ListSuspensions, &recantpb.ListSuspensionsRequest{}).Suspensions; len(list) != 1 || list[0].By != cluster.Actor {
+			t.Fatalf("no replica had the record, so the cluster should have written it anew: %v", list)
 		}
 		for _, m := range s.machines {
 			m.overwrite("ann", "new/1")
@@ -86,6 +86,17 @@ func TestARecoveryEndsThoughOldOrdersAreUnreadable(t *testing.T) {
 		if code := put(left, &recantpb.Write{Key: "new/2", Value: []byte("1"), Actor: "job"}); code != recantpb.Code_CODE_ACTOR_SUSPENDED {
 			t.Errorf("the suspended actor gets %v", code)
 		}
+		s.requireShutOut(token, left)
+
+		for i := range 40 { // past several of the key's skip pointers, and into the live state
+			answer(s, api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "job", Suspended: i%2 == 0, Reason: strings.Repeat("why ", 100)})
+			time.Sleep(time.Second / 2)
+		}
+		left.overwrite("job", "new/2")
+		answer(s, api.CreateIndex, &recantpb.CreateIndexRequest{Name: "renewals", Prefix: "new/", Field: "due"})
+		later := s.issue("ann", time.Hour)
+		s.mustRevoke(left, "ann")
+		s.requireShutOut(later, left)
 		s.requireShutOut(token, left)
 	})
 }

@@ -60,3 +60,15 @@ from the history to be dropped. The file's checksum now covers the epoch.
 
 A second kind of list would have needed its own marks, filters, resolves and pages. A rollback with no targets has them all. The one new rule is that a lost read taints its reader.
 No index has the readers of a range of versions, so this trace reads all history from the gap's start.
+
+## Limits that were looked at again
+
+| Limit | Why it stays |
+| --- | --- |
+| A recovery can tear a transaction | The lost half is on no disk. The kept half was acknowledged and may have been built on, so to undo it unasked would be a second loss. `verify` lists it, its repeat is refused, and a salvage can complete it |
+| It can apply a refused write | The survivor's disk is the same whether the others acknowledged or replaced the end of its log. So that is [listed](bugs/recovery-commits-refused-write.md) |
+| A change that followed a lost write only by a causal token is not listed | Its record is the same as that of a change that did not, so no trace of stored history can tell. Storing tokens would not help much: one is a single time for all shards, so nearly every later change would be listed |
+| A restore lacks the orders given after its backup | If the old cluster is gone, nothing has them. Tokens are all void for that reason. Keeping suspensions would take a second store outside the cluster |
+| Release 0.2.0's program mislabels a backup | It is that program which writes the label |
+| Past 131,072 survivors in a group's gap, sound readers are listed | It lists too much and misses nothing. Asking for each later version, as `Probe` does, should fix it, and has not been tried |
+| A shard with no copy refuses the whole plan | Founding it empty or from a backup is possible, and has not been tried |

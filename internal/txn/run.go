@@ -229,10 +229,16 @@ func (r *run) prepare(a *txnpb.Attempt, parts []part) (vote *Vote, locked []part
 			}
 		}
 	}
-	if errors.Is(err, errBusy) && vote.Refusal != nil {
+	if errors.Is(err, errBusy) && vote.Refusal != nil && !r.mayBeTorn() {
 		err = nil
 	}
 	return vote, locked, err
+}
+
+// mayBeTorn reports whether a group that has not voted may remember this request from before a recovery.
+func (r *run) mayBeTorn() bool {
+	at := r.router.Layout().LastRecovery().At
+	return at != 0 && r.ticket.Since < at.Add(time.Hour)
 }
 
 func join(vote, other *Vote) {

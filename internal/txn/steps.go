@@ -118,6 +118,9 @@ func (f *fragment) decide(s *txnpb.Step) (*txnpb.Answer, error) {
 		if fence, err := f.fence(); err != nil || a.Began <= fence {
 			return &txnpb.Answer{}, err
 		}
+		if recovered, err := w.Repaired(); err != nil || a.Began <= uint64(recovered) { // its locks may be lost
+			return &txnpb.Answer{}, err
+		}
 		own, err := f.weigh(s)
 		if err != nil || own.Busy != nil {
 			return own, err
@@ -183,7 +186,7 @@ func (f *fragment) finish(s *txnpb.Step) (*txnpb.Answer, error) {
 		w.Unlock(l.Attempt)
 	}
 	if l == nil || v.Commit == 0 || v.Repeat {
-		return f.findVersions(s.Keys, idOf(v))
+		return f.findVersions(s.Keys, idOf(v), v.Repeat)
 	}
 	a, err := attemptOf(l)
 	if err != nil {
@@ -216,7 +219,7 @@ func Torn(id change.TxnID) *recantpb.Error {
 }
 
 // findVersions is for members that somebody else has finished, or is to.
-func (f *fragment) findVersions(keys []string, id change.TxnID) (*txnpb.Answer, error) {
+func (f *fragment) findVersions(keys []string, id change.TxnID, repeat bool) (*txnpb.Answer, error) {
 	answer := &txnpb.Answer{}
 	if len(keys) > 0 && f.writer.Locks().Oldest(locks.Scope{Keys: keys}) < id.Commit {
 		return &txnpb.Answer{Busy: keys}, nil
@@ -230,7 +233,8 @@ func (f *fragment) findVersions(keys []string, id change.TxnID) (*txnpb.Answer, 
 		if err != nil {
 			return nil, err
 		}
-		if c.Txn != id {
+		bundled := !repeat && c.Op == change.Revert && c.Txn.Commit >= id.Commit // each unit of an undo has an ID of its own
+		if c.Txn != id && !bundled {
 			return failure(Torn(id)), nil
 		}
 		answer.Versions = append(answer.Versions, uint64(version))

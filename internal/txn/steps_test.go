@@ -76,3 +76,29 @@ func TestAnAttemptIsNotDecidedWhereNobodyWouldLookForIt(t *testing.T) {
 		t.Errorf("the verdict is %v", verdict)
 	}
 }
+
+func TestAnAttemptFromBeforeARecoveryIsNotDecided(t *testing.T) {
+	anchor := newLeader(t, 300)
+	anchor.writer.Begin(anchor.clock)
+	anchor.writer.SetRepaired(200)
+	anchor.writer.Commit()
+	for began, commits := range map[uint64]bool{100: false, 201: true} {
+		if verdict := anchor.take(deciding(&txnpb.Attempt{Id: began, Began: began, Anchor: "a"}, &Vote{})).Verdict; (verdict != nil) != commits {
+			t.Errorf("the verdict on an attempt from %d is %v", began, verdict)
+		}
+	}
+}
+
+func TestABundlesLaterUnitIsNotTakenForTorn(t *testing.T) {
+	other := newLeader(t, 300)
+	other.writer.Begin(other.clock)
+	if err := other.writer.Append(&change.Change{Key: "b", Op: change.Revert, Txn: change.TxnID{Commit: 201}, Members: 2}, store.Content{}); err != nil {
+		t.Fatal(err)
+	}
+	other.writer.Commit()
+	for _, repeat := range []bool{false, true} {
+		if answer := other.take(finishing(&txnpb.Attempt{Id: 7}, &txnpb.Verdict{Commit: 200, Repeat: repeat}, []string{"b"})); isTorn(answer.Error) != repeat {
+			t.Errorf("as a repeat (%v), the answer is %v", repeat, answer)
+		}
+	}
+}

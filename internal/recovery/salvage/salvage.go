@@ -50,11 +50,12 @@ func Join(w io.Writer, changes Changes, kept Kept) error {
 		return err
 	}
 	sets, written := s.sets(), map[ref]bool{}
+	mixed := s.mixedRuns(sets)
 	for c, err := range changes {
 		if err != nil {
 			return err
 		}
-		if it, has := s.rowOf(c.Change, sets); has && !written[ref{c.Key, c.Version}] {
+		if it, has := s.rowOf(c.Change, sets, mixed); has && !written[ref{c.Key, c.Version}] {
 			written[ref{c.Key, c.Version}] = true
 			if err := apijson.Encode(w, it); err != nil {
 				return err
@@ -65,7 +66,7 @@ func Join(w io.Writer, changes Changes, kept Kept) error {
 }
 
 // rowOf returns a row for the last change of a key that comes back, and for the last that is held back.
-func (s *survey) rowOf(c *recantpb.Change, sets sets) (it item, has bool) {
+func (s *survey) rowOf(c *recantpb.Change, sets sets, mixed map[unit]bool) (it item, has bool) {
 	r := s.lines[c.Key]
 	if r == nil || recantpb.IsSystemKey(c.Key) {
 		return it, false
@@ -86,9 +87,12 @@ func (s *survey) rowOf(c *recantpb.Change, sets sets) (it item, has bool) {
 	it.Reads, it.Scans = s.builtOn.of(ref{c.Key, c.Version}, ref{c.Key, base}, func(read ref) bool {
 		return read.key == c.Key || it.Together != "" && sets.of(read.key) == it.Together && s.comesBack(read)
 	})
+	if mixed[sets.unitOf(c.Key)] { // an undo of its run would take others' changes along
+		it.Run = ""
+	}
 	// An undo of another run would miss the row, so the recovery must list it.
 	if own := (&recantpb.Ref{Key: c.Key, Version: c.Version}); !slices.ContainsFunc(it.Reads, func(read *recantpb.Ref) bool { return read.Key == own.Key && read.Version == own.Version }) &&
-		slices.ContainsFunc(r.steps, func(s step) bool { return s.version < c.Version && s.run != "" && s.run != c.Run }) {
+		slices.ContainsFunc(r.steps, func(s step) bool { return s.version <= c.Version && s.run != "" && s.run != it.Run }) {
 		it.Reads = append(it.Reads, own)
 	}
 	return it, has

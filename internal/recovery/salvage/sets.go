@@ -29,3 +29,13 @@ func (s sets) root(txn string) string {
 	}
 	return root
 }
+
+// unit names the rows that an undo takes as one: a set, or else a key's.
+type unit struct{ set, key string }
+
+func (s sets) unitOf(key string) unit {
+	if set := s.of(key); set != "" {
+		return unit{set: set}
+	}
+	return unit{key: key}
+}

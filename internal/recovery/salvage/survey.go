@@ -119,3 +119,18 @@ func (s *survey) sets() sets {
 	}
 	return joined
 }
+
+// mixedRuns returns the units whose changes are not all of one run.
+func (s *survey) mixedRuns(sets sets) map[unit]bool {
+	mixed, runs := map[unit]bool{}, map[unit]string{}
+	for key, r := range s.lines {
+		u := sets.unitOf(key)
+		for _, c := range r.steps[:r.whole] {
+			if run, seen := runs[u]; seen && run != c.run {
+				mixed[u] = true
+			}
+			runs[u] = c.run
+		}
+	}
+	return mixed
+}

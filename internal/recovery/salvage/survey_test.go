@@ -56,6 +56,20 @@ func TestARowKeepsItsRunOrIsListed(t *testing.T) {
 	}
 }
 
+func TestAnUndoOfARowsRunTakesNobodyElsesEdit(t *testing.T) {
+	one := []byte("1")
+	rows, _ := rowsOf(t, []*pb.Change{
+		{Key: "edited", Version: 1, Value: one}, {Key: "edited", Prev: 1, Version: 2, Run: "bad", Value: one},
+		{Key: "a", Version: 3, Txn: "ann's", Value: one}, {Key: "b", Version: 4, Txn: "ann's", Value: one},
+		{Key: "b", Prev: 4, Version: 5, Txn: "job's", Run: "bad", Value: one}, {Key: "c", Version: 6, Txn: "job's", Run: "bad", Value: one},
+	})
+	for key, listed := range map[string]int{"edited": 1, "a": 0, "b": 1, "c": 1} {
+		if row := rows[key]; row.Run != "" || len(row.Reads) != listed {
+			t.Errorf("the row is %v", row)
+		}
+	}
+}
+
 func TestDifferentHistoriesAreNotJoined(t *testing.T) {
 	rivals := each(Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 2}}, Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 3}})
 	if err := Write(&strings.Builder{}, rivals); pb.CodeOf(err) != pb.Code_CODE_INVALID {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -18,7 +19,7 @@ import (
 // Change is one that the cluster lacks.
 type Change struct {
 	*recantpb.Change
-	// Members is how many changes its transaction made, in all groups. It is zero if that is not known.
+	// Members is how many changes its transaction made, in all groups.
 	Members uint32
 }
 
@@ -74,6 +75,9 @@ func decodeLine(line []byte) (Change, error) {
 	c, err := apijson.DecodeChange(line)
 	if err == nil {
 		err = json.Unmarshal(line, &size, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	}
+	if c.GetTxn() != "" && size.Members == 0 { // release 0.3.0 gave no size, so nothing shows that it is whole
+		size.Members = math.MaxInt32
 	}
 	return Change{c, size.Members}, err
 }

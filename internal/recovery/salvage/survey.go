@@ -51,7 +51,7 @@ func newSurvey(changes Changes) (*survey, error) {
 		r := cmp.Or(s.lines[c.Key], &line{})
 		s.lines[c.Key], r.steps, r.whole = r, append(r.steps, step{c.Version, c.Prev, c.Txn, c.Run}), r.whole+1
 		if t := s.txns[c.Txn]; c.Txn != "" {
-			s.txns[c.Txn] = transaction{max(t.size, c.Members), append(t.members, ref{c.Key, c.Version})}
+			s.txns[c.Txn] = transaction{min(cmp.Or(t.size, c.Members), c.Members), append(t.members, ref{c.Key, c.Version})}
 		}
 	}
 	for key, r := range s.lines {

@@ -70,6 +70,15 @@ func TestAnUndoOfARowsRunTakesNobodyElsesEdit(t *testing.T) {
 	}
 }
 
+func TestATransactionOfUnknownSizeIsHeldBack(t *testing.T) {
+	const line = `{"key":"k","version":"0000000000000002","op":"put","txn":"t","value":1}`
+	var file strings.Builder
+	err := Write(&file, func(yield func(Change, error) bool) { ReadHistory(strings.NewReader(line))(yield) })
+	if err != nil || !strings.Contains(file.String(), `"lacks":"t"`) {
+		t.Errorf("got %s, %v", &file, err)
+	}
+}
+
 func TestDifferentHistoriesAreNotJoined(t *testing.T) {
 	rivals := each(Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 2}}, Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 3}})
 	if err := Write(&strings.Builder{}, rivals); pb.CodeOf(err) != pb.Code_CODE_INVALID {

@@ -26,7 +26,7 @@ func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
 	}
 	if len(lost) > 0 {
 		advice = append(advice, fmt.Sprintf("Most disks of some shards are empty or old, or have rebooted beside one that is, so their replicas on %s wait. Put the right disks back if you can. "+
-			"Otherwise, to see what a recovery would give up, run: recant cluster recover", listOf(lost)))
+			"If the rebooted disks are the same and intact, run \"recant cluster vouch --all --reason TEXT\", which refuses if writes may be lost. Otherwise, to see what a recovery would give up, run: recant cluster recover", listOf(lost)))
 	}
 	if len(rebooted) > 0 {
 		advice = append(advice, fmt.Sprintf("After a reboot of %s, some shards wait for a node that is down, or for a write that only a lost disk held. Bring back any node that is down. "+

@@ -10,15 +10,13 @@ import (
 // A floor is an entry that some disk held when the replica was doubtful. If that disk is then lost, nobody can reach
 // the floor, and the group has no leader. So a replica that waits also asks where the voters' logs really end.
 //
-// If every voter answers, the floor comes down to the best of those ends: an acknowledged entry is on a
-// majority of the disks, and so on one that is sound. If some are missing, only an operator can end the wait.
+// If a voter held that entry, only an operator can end the wait: this replica's disk may be an older copy, and the
+// two may have committed the entry.
 //
-// It never comes below an entry that the poll showed to be committed. If no log has that, more disks are old than know it.
-// Before format 4 a poll does not say what is committed, so anything that a voter held may be.
-//
-// A floor may also be in the log of a newcomer whose seat is not known to be committed. That one cannot lead, so its
-// log does not count. What it holds was acknowledged only if a majority of the old voters hold it too, unless it holds
-// the change after the one that seats it. But that shows its seat to be committed, and the census starts again with it as a voter.
+// A floor may also be in the log of a newcomer whose seat is not known to be committed. That one cannot lead, so once
+// every voter has answered, the floor comes down to the best of their ends. What the newcomer holds was acknowledged only if
+// a majority of the old voters hold it too, unless it holds the change after the one that seats it. But that shows its
+// seat to be committed, and the census starts again with it as a voter.
 
 // census is what the voters have said since the replica began to wait, and since it learned of the known membership.
 type census struct {
@@ -73,7 +71,7 @@ func (m *Machine) takeCensusAnswer(from cluster.NodeID, a *wire.LogEnd) {
 }
 
 // lowerFloorIfLost acts once every voter has answered, and knows the members. It gives up nothing that may have been
-// committed, as is so if most disks have lost something, or none reaches the known membership and the firm floor.
+// committed, as is so if most disks have lost something, or none reaches the known membership and the least floor.
 func (m *Machine) lowerFloorIfLost() {
 	c, voters := m.census, m.census.voters.voters()
 	missing := func(id cluster.NodeID) bool { return c.answers[id].GetKnown().GetVersion() != m.Known.GetVersion() }
@@ -83,7 +81,7 @@ func (m *Machine) lowerFloorIfLost() {
 	lost := func(id cluster.NodeID) bool {
 		return m.endOf(id).Index == 0 || c.answers[id].GetLost() || id == m.config.Self && m.Lost
 	}
-	if best := m.bestHeld(voters); best.Before(m.Floor) && !best.Before(LaterOf(EntryOf(m.Known), m.FirmFloor())) && !c.voters.mostly(lost) {
+	if best := m.bestHeld(voters); best.Before(m.Floor) && !best.Before(LaterOf(EntryOf(m.Known), m.leastFloor())) && !c.voters.mostly(lost) {
 		m.lowerFloor(best)
 	}
 }

@@ -16,7 +16,7 @@ import (
 // operator may give those up. A node that is away is known to lack writes too. So beside it, one lost disk
 // may go on only from the other's if that is not in doubt. An empty one must also hear from the node that is away, as
 // it would if that had its vote. Otherwise two voters that are cut apart could each go on with a stand-in for the other.
-// The node that is away is also polled while its vote is being taken or given back. Its own lost disk is no second loss.
+// While its vote is being taken or given back, the node that is away is polled, and suspected, as any voter is.
 
 // mayBeFormer reports whether enough answers still leave it open that the group has gone on without them.
 func (m *Machine) mayBeFormer() bool {

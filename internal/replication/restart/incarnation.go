@@ -93,7 +93,8 @@ func (m *Machine) hear(from cluster.NodeID, theirs Incarnations) (current bool) 
 	merged, renewed := m.Incarnations.Merge(theirs)
 	m.Incarnations = merged
 	if slices.Contains(renewed, m.config.Self) {
-		m.out.Superseded = !m.Doubtful
+		m.out.Superseded = !m.Doubtful // a doubtful one may only have crashed before it saved its last number
+		m.Lost = m.Lost || m.out.Superseded
 		m.distrust()
 	} else if len(renewed) > 0 {
 		m.void(renewed)

@@ -215,7 +215,7 @@ func (m *Machine) learn(members *wire.Membership) {
 // Appended says that Raft has added to the log. The Record must be logged with those entries.
 func (m *Machine) Appended() {
 	if !m.BelowFloor() {
-		m.Floor, m.LeastFloor, m.Lost = EntryID{}, EntryID{}, false
+		m.Floor, m.LeastFloor, m.CommittedFloor, m.Lost = EntryID{}, EntryID{}, EntryID{}, false
 	}
 }
 

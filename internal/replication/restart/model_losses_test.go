@@ -1,13 +1,11 @@
 package restart
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 // These play the model through set runs in which more disks are old than know it.
@@ -94,6 +92,7 @@ func (n *modelNode) diskWithCommit() modelDisk {
 func TestALostDiskAndOlderCopiesDoNotRefillFromLaggards(t *testing.T) {
 	for name, c := range map[string]struct{ copiedLate, laggardsReboot bool }{
 		"the copies are level with the laggards": {},
+		"the copies are level, and all reboot":   {laggardsReboot: true},
 		"the copies are ahead":                   {copiedLate: true},
 		"the copies are ahead, and all reboot":   {copiedLate: true, laggardsReboot: true},
 	} {
@@ -127,19 +126,17 @@ func TestALostDiskAndOlderCopiesDoNotRefillFromLaggards(t *testing.T) {
 	}
 }
 
-func TestAPowerCutWithALostDiskNeedsNoOperatorIfNobodyLagged(t *testing.T) {
-	for _, size := range []int{3, 5} {
-		m, all := steadyModel(size)
-		m.serves(all...)
-		m.propose() // which only the leader has
-		m.inFlight = nil
-		lost := slices.IndexFunc(all, (*modelNode).Leaderless)
-		for _, n := range all {
-			m.startInDoubt(n, n.diskWithCommit())
-		}
-		if m.startInDoubt(all[lost], emptyModelDisk()); !m.serves(all...) || m.violation != "" {
-			t.Errorf("the group of %d should go on: %s", size, m.violation)
-		}
+func TestAnOlderCopyThatIsPutBackEndsNoWait(t *testing.T) {
+	m, all := steadyModel(3)
+	old := all[1].diskWithCommit()
+	if !m.serves(all[0], all[1]) {
+		t.Fatal("a majority commits nothing")
+	}
+	m.startInDoubt(all[0], emptyModelDisk())
+	m.startInDoubt(all[1], emptyModelDisk())
+	m.talk(all...)
+	if m.startInDoubt(all[1], old); m.serves(all...) || m.violation != "" {
+		t.Errorf("the group goes on: %s", m.violation)
 	}
 }
 
@@ -150,20 +147,4 @@ func TestARebootedNodeThatHeardFromADiskBeforeItsLossNeedsNoOperator(t *testing.
 	if m.startInDoubt(all[0], emptyModelDisk()); !m.serves(all...) || m.violation != "" {
 		t.Errorf("the group should go on: %s", m.violation)
 	}
-}
-
-func TestAnOlderCopyThatIsLevelWithARebootedLaggardLosesNothing(t *testing.T) {
-	m, all := steadyModel(3)
-	old := all[1].diskWithCommit()
-	if !m.serves(all[0], all[1]) {
-		t.Fatal("a majority commits nothing")
-	}
-	for i, disk := range []modelDisk{emptyModelDisk(), old, all[2].disk()} {
-		m.startInDoubt(all[i], disk)
-	}
-	var broken error
-	if m.serves(all...); m.violation != "" {
-		broken = errors.New(m.violation)
-	}
-	knownbug.Shows(t, "level-old-copy-passes-for-power-cut", broken)
 }

@@ -109,6 +109,16 @@ func (m *model) trace() (lines []string) {
 func (m *model) anyNode() *modelNode   { return m.nodes[m.IntN(len(m.nodes))] }
 func (m *model) frailNode() *modelNode { return m.nodes[m.frail[m.IntN(len(m.frail))]-1] }
 
+// unwitting returns the nodes that may not know their disks to be old.
+func (m *model) unwitting() []cluster.NodeID {
+	if m.anyDiskIsLost && !m.fewCannotTell {
+		return nil
+	}
+	return m.frail[:m.size/2]
+}
+
+func (m *model) unwittingNode() *modelNode { return m.nodes[m.unwitting()[m.IntN(m.size/2)]-1] }
+
 func (m *model) restart() {
 	n := m.anyNode()
 	m.note("restart", n.id)
@@ -122,7 +132,7 @@ func (m *model) startInDoubt(n *modelNode, disk modelDisk) {
 
 // startOnOldDisk may have a mark that gives the disk away.
 func (m *model) startOnOldDisk(n *modelNode, disk modelDisk) {
-	disk.Lost = disk.Lost || m.anyDiskIsLost || m.IntN(2) == 0
+	disk.Lost = disk.Lost || !slices.Contains(m.unwitting(), n.id) || m.IntN(2) == 0
 	m.note("old disk", n.id, disk.log.end(), "known as such", disk.Lost)
 	m.startInDoubt(n, disk)
 }
@@ -140,14 +150,14 @@ func (m *model) oldDisk() {
 }
 
 func (m *model) move() {
-	n := m.frailNode()
+	n := m.unwittingNode()
 	m.note("move", n.id)
 	m.machines[n.id] = append(m.machines[n.id], n.disk())
 	m.startInDoubt(n, n.disk())
 }
 
 func (m *model) goBack() {
-	n := m.frailNode()
+	n := m.unwittingNode()
 	if left := m.machines[n.id]; len(left) > 0 {
 		i := m.IntN(len(left))
 		m.note("go back", n.id, "to machine", i)

@@ -23,6 +23,8 @@ type setup struct {
 	strands bool
 	// anyDiskIsLost lets most disks be old or empty at once, but only where their nodes can tell.
 	anyDiskIsLost bool
+	// fewCannotTell adds a minority whose old disks may pass for reboots, or come with a stale mark.
+	fewCannotTell bool
 	// away has leaders set any voter aside, whether or not it is down, and reseat it at any time.
 	away bool
 	// format is the newest, unless it is set.

@@ -35,9 +35,9 @@ type poll struct {
 	nonce uint64
 	// tally starts again whenever the known membership changes.
 	tally tally
-	// term, end and firm are the highest so far, this replica's own included. firm is an entry that must not be given up.
-	term      uint64
-	end, firm EntryID
+	// These are the highest so far, this replica's own included. firm is known to be committed, and least may have been.
+	term             uint64
+	end, least, firm EntryID
 	// leader has answered as the leader of leaderTerm, and counts nothing as held here that is not.
 	leader     cluster.NodeID
 	leaderTerm uint64
@@ -49,8 +49,6 @@ type poll struct {
 	said map[cluster.NodeID]*wire.Standing
 	// heardWhole has the nodes that have answered with a log or a floor that has all that they had acknowledged.
 	heardWhole map[cluster.NodeID]bool
-	// awaited has the nodes whose disks were lost while most were.
-	awaited map[cluster.NodeID]bool
 	// justMade says that this is the first start of a cluster that was created a moment ago.
 	justMade bool
 	// Until patientUntil, a tick, a newer layout may yet come.
@@ -68,7 +66,11 @@ func (m *Machine) standing() *wire.Standing {
 	}
 	if m.config.Cluster.Format() >= cluster.Format4 {
 		firm := LaterOf(m.config.Raft.LastCommitted(), m.FirmFloor())
-		s.Firm = &wire.EntryID{Term: firm.Term, Index: firm.Index}
+		least := LaterOf(firm, m.leastFloor())
+		if m.Known.IsVoter(m.config.Self) {
+			least = LaterOf(least, m.config.Raft.End())
+		}
+		s.Firm, s.Least = &wire.EntryID{Term: firm.Term, Index: firm.Index}, &wire.EntryID{Term: least.Term, Index: least.Index}
 	}
 	return s
 }
@@ -80,19 +82,19 @@ func (m *Machine) count(id cluster.NodeID, s *wire.Standing) {
 	p := m.poll
 	p.said[id], p.term, p.end = s, max(p.term, s.Term), LaterOf(p.end, endIn(s))
 	if s.Firm != nil {
-		p.firm = LaterOf(p.firm, At(s.Firm.Term, s.Firm.Index))
+		p.firm, p.least = LaterOf(p.firm, At(s.Firm.Term, s.Firm.Index)), LaterOf(p.least, At(s.Least.GetTerm(), s.Least.GetIndex()))
 	} else if m.Known.IsVoter(id) {
-		p.firm = LaterOf(p.firm, endIn(s))
+		p.firm, p.least = LaterOf(p.firm, endIn(s)), LaterOf(p.least, endIn(s))
 	}
 	p.tally.requireOf(s.Pending...)
-	p.noteDisk(id)
+	p.heardWhole[id] = p.heardWhole[id] || !p.forgetful(id)
 }
 
 func (m *Machine) beginPoll() {
 	c := m.config
 	known, _ := m.Incarnations.Merge(Incarnations(m.Known.GetBirth().GetIncarnations())) // an heir's go on from its parent's
 	m.Incarnations = known.With(c.Self, known.Of(c.Self).next(c.Random()))
-	m.poll, m.census = &poll{nonce: c.Random() | 1, term: m.Term, patientUntil: m.ticks + c.Patience, awaited: map[cluster.NodeID]bool{}}, nil
+	m.poll, m.census = &poll{nonce: c.Random() | 1, term: m.Term, patientUntil: m.ticks + c.Patience}, nil
 	if c.JustMade && known.Of(c.Self) == 0 && m.Known.GetVersion() == 1 && m.Known.Birth == nil {
 		m.poll.justMade, m.poll.patientUntil = true, 0
 	}
@@ -101,7 +103,7 @@ func (m *Machine) beginPoll() {
 
 func (m *Machine) restartPoll() {
 	p, self := m.poll, m.config.Self
-	p.tally, p.end, p.firm = newTally(self), m.bestEnd(), EntryID{}
+	p.tally, p.end, p.least, p.firm = newTally(self), m.bestEnd(), EntryID{}, EntryID{}
 	p.said, p.heardWhole, p.allEmpty = map[cluster.NodeID]*wire.Standing{}, map[cluster.NodeID]bool{}, false
 	if m.Known.GetVersion() == 0 { // an empty disk does not know whom to ask
 		p.tally.require(m.config.Cluster.Placement().Wanted)
@@ -198,7 +200,8 @@ func (m *Machine) settle() {
 		if m.Known.Term > m.Term {
 			m.Term, m.Vote = m.Known.Term, 0
 		}
-		m.endDoubt(EntryOf(m.Known), EntryOf(m.Known), false)
+		seat := EntryOf(m.Known)
+		m.endDoubt(seat, seat, seat, false)
 	case len(m.WaitingFor()) > 0:
 	case p.end.Index == 0: // a new cluster's logs start at 1, so this is not a new cluster
 		p.allEmpty = true
@@ -206,18 +209,21 @@ func (m *Machine) settle() {
 	case !m.Known.IsVoter(self), m.mayBeFormer(), m.mayHideLoss():
 	case p.leader != 0 && p.leaderTerm == p.term:
 		m.Term, m.Vote = p.term, uint64(p.leader)
-		m.endDoubt(p.end, p.firm, lost)
+		m.endDoubt(p.end, p.least, p.firm, lost)
 	case p.spareTicks >= leaderTicks || !slices.ContainsFunc(p.tally.voters(), m.mayYetAnswer):
 		m.Term, m.Vote = p.term+1, 0
-		m.endDoubt(p.end, p.firm, lost)
+		m.endDoubt(p.end, p.least, p.firm, lost)
 	}
 }
 
-func (m *Machine) endDoubt(floor, firm EntryID, lost bool) {
+func (m *Machine) endDoubt(floor, least, firm EntryID, lost bool) {
 	m.Abandon()
-	m.Doubtful, m.Floor, m.LeastFloor = false, floor, EntryID{}
+	m.Doubtful, m.Floor, m.LeastFloor, m.CommittedFloor = false, floor, EntryID{}, EntryID{}
+	if least.Before(floor) {
+		m.LeastFloor = least
+	}
 	if firm.Before(floor) {
-		m.LeastFloor = firm
+		m.CommittedFloor = firm
 	}
 	m.Lost = lost && m.BelowFloor()
 	m.out.Save, m.out.Start = true, true

@@ -38,6 +38,8 @@ type Record struct {
 	Floor EntryID
 	// LeastFloor is the lowest that a census may bring the floor. Zero says that it cannot come down.
 	LeastFloor EntryID
+	// CommittedFloor is as much of the floor as is known to be committed. Zero stands for all of it.
+	CommittedFloor EntryID
 	// Known is the newest membership that is known to be committed. It may be ahead of the log.
 	Known        *wire.Membership
 	Incarnations Incarnations
@@ -49,22 +51,25 @@ type Record struct {
 func RecordFrom(s *wire.VoterState) Record {
 	return Record{
 		Term: s.Term, Vote: s.Vote, Doubtful: s.Doubtful, Lost: s.Lost, Floor: At(s.FloorTerm, s.FloorIndex), Known: s.Known,
-		Incarnations: Incarnations(s.Incarnations), Committed: At(s.CommittedTerm, s.CommittedIndex), LeastFloor: At(s.LeastFloorTerm, s.LeastFloorIndex),
+		Incarnations: Incarnations(s.Incarnations), Committed: At(s.CommittedTerm, s.CommittedIndex),
+		LeastFloor: At(s.LeastFloorTerm, s.LeastFloorIndex), CommittedFloor: At(s.CommittedFloorTerm, s.CommittedFloorIndex),
 	}
 }
 
-// FirmFloor returns as much of the floor as only an operator may give up.
-func (r Record) FirmFloor() EntryID { return cmp.Or(r.LeastFloor, r.Floor) }
+// FirmFloor returns as much of the floor as a recovery cannot give up without a gap.
+func (r Record) FirmFloor() EntryID { return cmp.Or(r.CommittedFloor, r.Floor) }
+
+func (r Record) leastFloor() EntryID { return cmp.Or(r.LeastFloor, r.Floor) }
 
 // Logged returns the form in which a record is logged.
 func (r Record) Logged(lastIndex uint64, format cluster.Format) *wire.VoterState {
-	var least EntryID
-	if format >= cluster.Format4 {
-		least = r.LeastFloor
+	if format < cluster.Format4 {
+		r.LeastFloor, r.CommittedFloor = EntryID{}, EntryID{}
 	}
 	return &wire.VoterState{
 		Term: r.Term, Vote: r.Vote, LastIndex: lastIndex, Known: r.Known,
 		Doubtful: r.Doubtful, Lost: r.Lost, FloorTerm: r.Floor.Term, FloorIndex: r.Floor.Index, Incarnations: []byte(r.Incarnations),
-		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: least.Term, LeastFloorIndex: least.Index,
+		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: r.LeastFloor.Term, LeastFloorIndex: r.LeastFloor.Index,
+		CommittedFloorTerm: r.CommittedFloor.Term, CommittedFloorIndex: r.CommittedFloor.Index,
 	}
 }

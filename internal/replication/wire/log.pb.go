@@ -249,8 +249,11 @@ type VoterState struct {
 	// Since format 4. The lowest that a census may bring the floor. Zero says that it cannot come down.
 	LeastFloorTerm  uint64 `protobuf:"varint,14,opt,name=least_floor_term,json=leastFloorTerm,proto3" json:"least_floor_term,omitempty"`
 	LeastFloorIndex uint64 `protobuf:"varint,15,opt,name=least_floor_index,json=leastFloorIndex,proto3" json:"least_floor_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since format 4. As much of the floor as is known to be committed. Zero stands for all of it.
+	CommittedFloorTerm  uint64 `protobuf:"varint,16,opt,name=committed_floor_term,json=committedFloorTerm,proto3" json:"committed_floor_term,omitempty"`
+	CommittedFloorIndex uint64 `protobuf:"varint,17,opt,name=committed_floor_index,json=committedFloorIndex,proto3" json:"committed_floor_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -384,6 +387,20 @@ func (x *VoterState) GetLeastFloorTerm() uint64 {
 func (x *VoterState) GetLeastFloorIndex() uint64 {
 	if x != nil {
 		return x.LeastFloorIndex
+	}
+	return 0
+}
+
+func (x *VoterState) GetCommittedFloorTerm() uint64 {
+	if x != nil {
+		return x.CommittedFloorTerm
+	}
+	return 0
+}
+
+func (x *VoterState) GetCommittedFloorIndex() uint64 {
+	if x != nil {
+		return x.CommittedFloorIndex
 	}
 	return 0
 }
@@ -637,7 +654,7 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
-	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\xfa\x03\n" +
+	"\x0fchanges_members\x18\x04 \x01(\bR\x0echangesMembers\"\xe0\x04\n" +
 	"\n" +
 	"VoterState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -658,7 +675,9 @@ const file_internal_replication_wire_log_proto_rawDesc = "" +
 	"\fcontradicted\x18\f \x01(\bR\fcontradicted\x12\x12\n" +
 	"\x04lost\x18\r \x01(\bR\x04lost\x12(\n" +
 	"\x10least_floor_term\x18\x0e \x01(\x04R\x0eleastFloorTerm\x12*\n" +
-	"\x11least_floor_index\x18\x0f \x01(\x04R\x0fleastFloorIndex\"\xae\x02\n" +
+	"\x11least_floor_index\x18\x0f \x01(\x04R\x0fleastFloorIndex\x120\n" +
+	"\x14committed_floor_term\x18\x10 \x01(\x04R\x12committedFloorTerm\x122\n" +
+	"\x15committed_floor_index\x18\x11 \x01(\x04R\x13committedFloorIndex\"\xae\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +

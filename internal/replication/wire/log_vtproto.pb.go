@@ -235,6 +235,20 @@ func (m *VoterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedFloorIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedFloorIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.CommittedFloorTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedFloorTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LeastFloorIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastFloorIndex))
 		i--
@@ -682,6 +696,12 @@ func (m *VoterState) SizeVT() (n int) {
 	}
 	if m.LeastFloorIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastFloorIndex))
+	}
+	if m.CommittedFloorTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedFloorTerm))
+	}
+	if m.CommittedFloorIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedFloorIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1536,6 +1556,44 @@ func (m *VoterState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeastFloorIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedFloorTerm", wireType)
+			}
+			m.CommittedFloorTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedFloorTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedFloorIndex", wireType)
+			}
+			m.CommittedFloorIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedFloorIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

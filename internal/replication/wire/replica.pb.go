@@ -230,8 +230,9 @@ type Standing struct {
 	Matched *EntryID `protobuf:"bytes,12,opt,name=matched,proto3" json:"matched,omitempty"`
 	// As in VoterState. In a question it means nothing.
 	Lost bool `protobuf:"varint,13,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Since format 4. The last entry that must not be given up, as it is known to be committed. Without it, any up to the end may be.
+	// Since format 4. The last entry that is known to be committed, and the last that may have been. Without them, the end stands for both.
 	Firm          *EntryID `protobuf:"bytes,14,opt,name=firm,proto3" json:"firm,omitempty"`
+	Least         *EntryID `protobuf:"bytes,15,opt,name=least,proto3" json:"least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +354,13 @@ func (x *Standing) GetLost() bool {
 func (x *Standing) GetFirm() *EntryID {
 	if x != nil {
 		return x.Firm
+	}
+	return nil
+}
+
+func (x *Standing) GetLeast() *EntryID {
+	if x != nil {
+		return x.Least
 	}
 	return nil
 }
@@ -829,7 +837,7 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\"\n" +
 	"\fincarnations\x18\x03 \x01(\fR\fincarnations\"5\n" +
 	"\x04Poll\x12-\n" +
-	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\xb2\x03\n" +
+	"\x06groups\x18\x01 \x03(\v2\x15.recant.wire.StandingR\x06groups\"\xde\x03\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12-\n" +
@@ -844,7 +852,8 @@ const file_internal_replication_wire_replica_proto_rawDesc = "" +
 	"\bdoubtful\x18\v \x01(\bR\bdoubtful\x12.\n" +
 	"\amatched\x18\f \x01(\v2\x14.recant.wire.EntryIDR\amatched\x12\x12\n" +
 	"\x04lost\x18\r \x01(\bR\x04lost\x12(\n" +
-	"\x04firm\x18\x0e \x01(\v2\x14.recant.wire.EntryIDR\x04firmJ\x04\b\b\x10\t\"3\n" +
+	"\x04firm\x18\x0e \x01(\v2\x14.recant.wire.EntryIDR\x04firm\x12*\n" +
+	"\x05least\x18\x0f \x01(\v2\x14.recant.wire.EntryIDR\x05leastJ\x04\b\b\x10\t\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\x01\n" +
@@ -924,24 +933,25 @@ var file_internal_replication_wire_replica_proto_depIdxs = []int32{
 	12, // 3: recant.wire.Standing.pending:type_name -> recant.wire.Membership
 	4,  // 4: recant.wire.Standing.matched:type_name -> recant.wire.EntryID
 	4,  // 5: recant.wire.Standing.firm:type_name -> recant.wire.EntryID
-	4,  // 6: recant.wire.FollowRequest.applied:type_name -> recant.wire.EntryID
-	13, // 7: recant.wire.Entries.entries:type_name -> recant.wire.LogEntry
-	11, // 8: recant.wire.FetchRequest.layout_branches:type_name -> recant.wire.FetchRequest.LayoutBranchesEntry
-	5,  // 9: recant.wire.Logs.Follow:input_type -> recant.wire.FollowRequest
-	9,  // 10: recant.wire.Copies.Fetch:input_type -> recant.wire.FetchRequest
-	7,  // 11: recant.wire.Copies.Resume:input_type -> recant.wire.ResumeRequest
-	8,  // 12: recant.wire.Copies.Supply:input_type -> recant.wire.SupplyRequest
-	9,  // 13: recant.wire.Copies.Covers:input_type -> recant.wire.FetchRequest
-	6,  // 14: recant.wire.Logs.Follow:output_type -> recant.wire.Entries
-	10, // 15: recant.wire.Copies.Fetch:output_type -> recant.wire.Chunk
-	10, // 16: recant.wire.Copies.Resume:output_type -> recant.wire.Chunk
-	10, // 17: recant.wire.Copies.Supply:output_type -> recant.wire.Chunk
-	10, // 18: recant.wire.Copies.Covers:output_type -> recant.wire.Chunk
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 6: recant.wire.Standing.least:type_name -> recant.wire.EntryID
+	4,  // 7: recant.wire.FollowRequest.applied:type_name -> recant.wire.EntryID
+	13, // 8: recant.wire.Entries.entries:type_name -> recant.wire.LogEntry
+	11, // 9: recant.wire.FetchRequest.layout_branches:type_name -> recant.wire.FetchRequest.LayoutBranchesEntry
+	5,  // 10: recant.wire.Logs.Follow:input_type -> recant.wire.FollowRequest
+	9,  // 11: recant.wire.Copies.Fetch:input_type -> recant.wire.FetchRequest
+	7,  // 12: recant.wire.Copies.Resume:input_type -> recant.wire.ResumeRequest
+	8,  // 13: recant.wire.Copies.Supply:input_type -> recant.wire.SupplyRequest
+	9,  // 14: recant.wire.Copies.Covers:input_type -> recant.wire.FetchRequest
+	6,  // 15: recant.wire.Logs.Follow:output_type -> recant.wire.Entries
+	10, // 16: recant.wire.Copies.Fetch:output_type -> recant.wire.Chunk
+	10, // 17: recant.wire.Copies.Resume:output_type -> recant.wire.Chunk
+	10, // 18: recant.wire.Copies.Supply:output_type -> recant.wire.Chunk
+	10, // 19: recant.wire.Copies.Covers:output_type -> recant.wire.Chunk
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_replica_proto_init() }

@@ -39,8 +39,8 @@ func TestBesideANodeThatIsAwayAnEmptyDiskClearsNoRebootedOne(t *testing.T) {
 	}
 }
 
-// The two have logged the change that gives the vote back, so they poll the third. They do not know that it is committed.
-func TestAnEmptyDiskOfTheNodeThatWasAwayHoldsUpNoReboot(t *testing.T) {
+// The two have logged the change that gives the vote back, so they poll the third. Either may have made a majority with it since.
+func TestRebootsAsAnEmptyDiskGetsItsVoteBackWaitForAVouch(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		away := s.machines[2]
@@ -54,10 +54,8 @@ func TestAnEmptyDiskOfTheNodeThatWasAwayHoldsUpNoReboot(t *testing.T) {
 		away.keepOnlyIdentity()
 		away.start()
 		<-reseated
-		for _, m := range rest {
-			m.losePower(0)
-		}
-		startAll(rest...)
+		rebootTogether(rest...)
+		s.vouchBesideALostDisk(rest[0])
 		s.requireServiceWithin(10*time.Second, rest[0])
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 )
 
 // The holder knows that an election was committed, which contradicts the others, but may not know that its last write was.
@@ -16,7 +15,7 @@ func TestAContradictedNodeKeepsItsLastWriteWhileTheFormatHasNoGaps(t *testing.T)
 	cluster.Supported.Newest = cluster.FirstRolling
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		old, holder := s.machines[:2], s.machines[2]
-		left := []simdisk.Machine{old[0].move(), old[1].move()}
+		left := snapshotMachines(old...)
 		startAll(old...)
 		s.awaitHealth()
 		killSettled(old[1]) // so that the write needs the holder's disk

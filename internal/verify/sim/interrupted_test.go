@@ -252,7 +252,7 @@ func TestATailThatIsProvedUnacknowledgedLeavesNoGap(t *testing.T) {
 	})
 }
 
-// Two nodes go back to machines that they had left, with marks that agree. Nothing tells them that they are old.
+// Two nodes go back to snapshots of their machines, with marks that agree. Nothing tells them that they are old.
 func TestANodeThatIsContradictedWithNoRecoveryIsFenced(t *testing.T) {
 	slow.Test(t)
 	for _, laterWrites := range []int{1, 300} { // it is sent entries, or offered a copy
@@ -260,7 +260,7 @@ func TestANodeThatIsContradictedWithNoRecoveryIsFenced(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
 				old, holder := s.machines[:2], s.machines[2]
 				s.awaitHealth()
-				common, left := len(s.acked), []simdisk.Machine{old[0].move(), old[1].move()}
+				common, left := len(s.acked), snapshotMachines(old...)
 				startAll(old...)
 				s.awaitHealth()
 				s.write(holder, 10)

@@ -71,6 +71,7 @@ func TestALostMajorityDoesNotRefillFromTheRest(t *testing.T) {
 					s.requireWaitForLostMajority()
 
 					lost[0].restoreAndReboot(right[lost[0]])
+					s.vouchBesideALostDisk(lost[0])
 					s.awaitHealth()
 					s.requireShutOut(token, s.machines...)
 				})

@@ -293,9 +293,9 @@ func TestARebootedNodeWaitsForADeadOneUntilItIsVouchedFor(t *testing.T) {
 	})
 }
 
-// The rebooted replica was told of an entry that has now gone with its only holder's disk. Once all three have
-// answered, it knows that nobody acknowledged that.
-func TestAFloorThatNoDiskHoldsComesDownOnceAllHaveAnswered(t *testing.T) {
+// The rebooted replica was told of an entry that has now gone with its only holder's disk. If its own disk
+// is an older copy, the two have acknowledged that.
+func TestAFloorThatNoDiskHoldsWaitsForAVouch(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		leader, others := s.roles()
 		rebooted, third := others[0], others[1]
@@ -311,6 +311,7 @@ func TestAFloorThatNoDiskHoldsComesDownOnceAllHaveAnswered(t *testing.T) {
 		s.requireNoService(others...)
 		rebooted.awaitState("catching_up")
 		leader.start()
+		s.vouchBesideALostDisk(third)
 	})
 }
 

@@ -142,6 +142,8 @@ func TestAWholeLogMakesUpForOthersFromJustBeforeACrash(t *testing.T) {
 			s.startAll()
 			if copies == 2 { // as for any group in which most disks have lost writes and the rest have rebooted
 				s.recoverFromLostLogs()
+			} else {
+				s.vouchBesideALostDisk(s.machines[2])
 			}
 			s.awaitHealth()
 		}

@@ -100,6 +100,7 @@ func TestALostMajorityIsNotGivenUpWithoutAVouch(t *testing.T) {
 		s.destroy(standIns[0])
 		s.machines = append(s.machines, lost[0])
 		lost[0].start()
+		s.vouchBesideALostDisk(left)
 		s.awaitHealth()
 	})
 }

@@ -2,12 +2,16 @@ package sim
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -22,41 +26,74 @@ func (s *storm) putOperatorOnCall() {
 	s.t.Cleanup(operator.Wait)
 	operator.Go(func() {
 		for waited, end := false, time.Now().Add(healPatience); wait.Sleep(s.t.Context(), operatorsRound) && time.Now().Before(end); {
-			i := slices.IndexFunc(machines, (*machine).suspectsMostDisks)
-			if i >= 0 && waited {
-				if g := s.waitsWithoutCause(machines[i]); g != nil {
+			via, status := firstToAskForAnOperator(machines)
+			if via != nil && waited {
+				if g := s.waitsWithoutCause(status); g != nil {
 					s.t.Errorf("no replica lost its disk while another rebooted, and yet a group waits for an operator: %v", g)
 					return
 				}
-				_, err := call(machines[i], api.Vouch, &recantpb.VouchRequest{All: true, Reason: "the rebooted disks are the same"})
+				_, err := call(via, api.Vouch, &recantpb.VouchRequest{All: true, Reason: "the rebooted disks are the same"})
 				s.logf("the operator vouches: %v", err)
 			}
-			waited = i >= 0
+			waited = via != nil
 		}
 	})
 }
 
-// waitsWithoutCause returns a group that asks for an operator, if any does without this reason: most of its replicas are in doubt
-// on machines that have lost power or a disk, and one of those has lost a disk.
-func (s *storm) waitsWithoutCause(via *machine) *recantpb.GroupStatus {
-	status, _ := via.status() // one that gives none takes no vouch either
-	diary := s.diary.String()
-	for _, g := range append(status.GetGroups(), status.GetControl()) {
-		asks, lost, struck := false, false, 0
+func firstToAskForAnOperator(machines []*machine) (*machine, *recantpb.StatusResponse) {
+	for _, m := range machines {
+		if status, err := m.status(); err == nil && strings.Contains(strings.Join(status.Advice, " "), "recant cluster vouch") &&
+			!slices.ContainsFunc(append(status.Groups, status.Control), awaitsANode) {
+			return m, status
+		}
+	}
+	return nil, nil
+}
+
+func awaitsANode(g *recantpb.GroupStatus) bool {
+	return slices.ContainsFunc(g.GetReplicas(), func(r *recantpb.ReplicaStatus) bool { return r.NeedsVouch && len(r.WaitingFor) > 0 })
+}
+
+// waitsWithoutCause returns a group that asks for an operator, if any does without this reason: most of its replicas have
+// yet to get over a reboot or a loss, and for one of them it is a loss. The faults that were made decide that, and not the nodes' word.
+func (s *storm) waitsWithoutCause(status *recantpb.StatusResponse) *recantpb.GroupStatus {
+	for _, g := range append(status.Groups, status.Control) {
+		asks, anyLost, struck := false, false, 0
 		for _, r := range g.GetReplicas() {
-			_, victim := s.victims.Load(r.Node)
-			if asks = asks || r.NeedsVouch; r.State == "doubtful" && (victim || strings.Contains(diary, " "+r.Node+": power lost")) {
-				lost, struck = lost || victim, struck+1
+			lost, rebooted := s.unsettledFaults(r.Node)
+			if asks = asks || r.NeedsVouch; (r.State == "doubtful" || r.State == "catching_up") && (lost || rebooted) {
+				anyLost, struck = anyLost || lost, struck+1
 			}
 		}
-		if asks && g.Leader == "" && (!lost || struck <= s.replicas/2) {
+		if asks && g.Leader == "" && (!anyLost || struck <= s.replicas/2) {
 			return g
 		}
 	}
 	return nil
 }
 
-func (m *machine) suspectsMostDisks() bool {
-	status, _ := m.status() // one that gives none has no advice
-	return strings.Contains(strings.Join(status.GetAdvice(), " "), "empty or old")
+func (s *storm) unsettledFaults(name string) (lost, rebooted bool) {
+	diary := s.diary.String()
+	from, _ := s.settledAt.LoadOrStore(name, 0)
+	since := func(faults string) bool {
+		return regexp.MustCompile(" " + name + ": (" + faults + ")").MatchString(diary[from.(int):])
+	}
+	return since("old disk|goes back|.* is gone|a bit flips in " + logDir), since("power lost|moves to")
+}
+
+// noteIfSettled looks at the log that a process has left. If it shows no doubt or loss, that process got over all before its start.
+func (s *storm) noteIfSettled(m *machine) {
+	diary := s.diary.String()
+	opened := max(0, strings.LastIndex(diary, "msg=serving node="+m.name+" "))
+	started := max(0, strings.LastIndex(diary[:opened], " start "+m.name+"\n"))
+	if strings.LastIndex(diary, " "+m.name+": goes back") > strings.LastIndex(diary, `may be out of date" node=`+m.name+" ") {
+		return // a stale log looks sound until a peer says otherwise
+	}
+	groups, _, err := wal.Read(wal.Options{FS: m.disk.Snapshot().Files(), Dir: logDir, MarkFS: vfs.NewMem(), MarkPath: "none"})
+	unsettled := func(g *wal.Group) bool {
+		return g.State.Doubtful || g.State.Lost || g.State.LastIndex < g.State.FloorIndex
+	}
+	if err == nil && len(groups) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(groups)), unsettled) {
+		s.settledAt.Store(m.name, started)
+	}
 }

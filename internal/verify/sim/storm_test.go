@@ -22,8 +22,8 @@ type storm struct {
 	// frail machines are the only ones whose disks lose synced data. They are a minority of any group,
 	// which is all that the promises cover.
 	frail []*machine
-	// victims has the names of those at whose disks some fault has been aimed.
-	victims sync.Map
+	// settledAt has, for each machine, a place in the diary. It has got over every reboot and loss before that.
+	settledAt sync.Map
 	// adrift is the machine whose clock goes wrong.
 	adrift *machine
 	// busy marks the machines whose process some fault is in charge of.
@@ -244,6 +244,7 @@ func (e episode) takeDown(m *machine, end func(*machine)) {
 		return
 	}
 	end(m)
+	e.noteIfSettled(m)
 	e.last(m.start)
 	e.busy[m].Store(false)
 	e.lastStart.Store(new(time.Now()))
@@ -328,11 +329,7 @@ func (e episode) failedWrite() {
 	})
 }
 
-func (e episode) victim() *machine {
-	m := pick(e.Rand, e.frail...)
-	e.victims.Store(m.name, true)
-	return m
-}
+func (e episode) victim() *machine { return pick(e.Rand, e.frail...) }
 
 func (e episode) oldDisk() {
 	m := e.victim()

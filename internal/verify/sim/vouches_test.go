@@ -184,6 +184,10 @@ func TestAVouchAppliesNoPlanThatHasAGap(t *testing.T) {
 		}
 		s.requireNoService(others...)
 		dead.start()
+		s.requireNoService(s.machines...)
+		if plan := s.recover(dead); plan.Loses {
+			t.Errorf("with the third disk back, the plan is %v", plan)
+		}
 		s.awaitHealth()
 		s.requireVouchesOnRecord(dead, nil)
 	})

@@ -122,6 +122,9 @@ func (d *Disk) LosePower(keepPercent int) {
 // Image is a disk's files at one instant.
 type Image struct{ files *vfs.MemFS }
 
+// Files returns what the image holds.
+func (i Image) Files() vfs.FS { return i.files }
+
 // Snapshot copies the disk, as a volume snapshot would.
 func (d *Disk) Snapshot() Image {
 	d.mu.Lock()
@@ -160,7 +163,14 @@ func (d *Disk) Move() Machine {
 	return left
 }
 
-// Return undoes a Move, while no process runs. All that was written since is gone.
+// SnapshotMachine copies the disk and the tmpfs, as a snapshot of a virtual machine would.
+func (d *Disk) SnapshotMachine() Machine {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return Machine{clone(d.data, "/"), clone(d.tmpfs, "/")}
+}
+
+// Return undoes a Move, or goes back to such a snapshot, while no process runs. All that was written since is gone.
 func (d *Disk) Return(to Machine) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

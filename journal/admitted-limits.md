@@ -6,7 +6,7 @@ The journal and the manual of release 0.1.0 admitted 43 limits. This page says w
 
 | | Limit | State | Page, or reason | Test |
 | --- | --- | --- | --- | --- |
-| 1 | A reboot and a replaced disk leave a group with no leader | Fixed | [lost-floor-stops-sound-majority](bugs/lost-floor-stops-sound-majority.md) | `TestAFloorThatNoDiskHoldsComesDownOnceAllHaveAnswered` |
+| 1 | A reboot and a replaced disk leave a group with no leader | Fixed, and undone as unsafe | [lost-floor-stops-sound-majority](bugs/lost-floor-stops-sound-majority.md) | `TestAFloorThatNoDiskHoldsWaitsForAVouch` |
 | 2 | A jump of the time ends idempotency keys early | Fixed | [time-jump-applies-write-twice](bugs/time-jump-applies-write-twice.md) | `TestNoJumpOfTheTimeShortensTheLifeOfAKey` |
 | 3 | One side of a partition accepts a revoked token | Fixed | [split-accepts-revoked-token](bugs/split-accepts-revoked-token.md) | `TestTheFarSideOfASplitServesNoRevokedToken` |
 | 4 | A join token cannot be revoked | Fixed | [join-token-outlives-its-issuer](bugs/join-token-outlives-its-issuer.md) | `TestARevokedJoinTokenAdmitsNoNode` |

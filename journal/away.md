@@ -33,7 +33,19 @@ The last needs no new rule for doubt. It is two ordinary changes of members, and
 What remains is a real loss. If C has been down for over 45 s, B then fails, and C returns before B, the group waits for B. It used to serve.
 
 Groups do this even where a spare node will take the seat after five minutes. The rule helps when a node is lost and another reboots before then, and hurts when a node is lost during another's long
-reboot. The first window is never the shorter. Groups of five are left alone: they outlast one death and a reboot as they are, and with two votes gone a write would reach only two disks.
+reboot. The first window is never the shorter. Shards with five replicas are left alone, unlike [the control group](bugs/five-control-seats-need-a-vouch.md): they outlast one death and a reboot as they are, and with two votes gone a write would reach only two disks.
+
+## A second look
+
+Three more ways to let A and C serve without B were reasoned through. Each comes down to the planted error in which a node that is away still counts, with which the model loses an entry.
+
+| Idea | Why it fails |
+| --- | --- |
+| Only if neither A nor C has rebooted | The harm comes later, when A gets an old disk and meets B. Neither then has any trace of C's return |
+| A and C first record that B is away | On those two disks, of which one is then old and the other out of reach |
+| Name one of the two beforehand, who alone may go on with C | Safe, but that one's reboot needs C again. It covers half of each case, and no power cut |
+
+A recovery does let A and C go on, because the operator undertakes that B has stopped.
 
 ## The model
 

@@ -20,7 +20,7 @@ groups:
       - alert: RecantVouchNeeded
         expr: recant_replicas_awaiting_vouch > 0
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
+        annotations: {summary: "{{ $labels.instance }} has shards that wait for a node that is down, or beside a lost disk. Read recant cluster status. If the rebooted disks are intact, run recant cluster vouch --all."}
       - alert: RecantNodeFenced
         expr: recant_fenced > 0 or recant_salvage > 0 or recant_parted_peers > 0
         for: 1m

@@ -171,7 +171,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {instance: n1, severity: page}
-            exp_annotations: {summary: "n1 has rebooted, and its shards wait for a node that is down. If the disks are intact, run recant cluster vouch --all."}
+            exp_annotations: {summary: "n1 has shards that wait for a node that is down, or beside a lost disk. Read recant cluster status. If the rebooted disks are intact, run recant cluster vouch --all."}
   - interval: 1m
     input_series:
       - {series: 'recant_fenced{instance="n1"}', values: '0 1 1'}

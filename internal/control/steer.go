@@ -178,6 +178,5 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 // layout or a later one, no leader will change it before the next move.
 func arrived(layout *cluster.Layout, g cluster.GroupID, m *wire.Membership) bool {
 	move, moving := layout.Moves[g]
-	return moving && m.GetPlan() >= move.Since && len(m.Learners) == 0 && len(m.Outgoing) == 0 && len(m.Voters) == len(layout.Wanted(g)) &&
-		!slices.ContainsFunc(m.Voters, func(id uint32) bool { return !slices.Contains(layout.Wanted(g), cluster.NodeID(id)) })
+	return moving && m.GetPlan() >= move.Since && len(m.Learners) == 0 && len(m.Outgoing) == 0 && cluster.SameNodes(m.Seats(), layout.Wanted(g))
 }

@@ -17,6 +17,7 @@ func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
 		for _, r := range g.GetReplicas() {
 			switch {
 			case !r.NeedsVouch || g.Leader != "":
+			case r.State == "joining" && len(r.WaitingFor) > 0: // adviseOnReturns has this one
 			case r.State == "doubtful" && len(r.WaitingFor) == 0 && mostlyUp(status.Control): // nothing else is left to wait for
 				lost = append(lost, r.Node)
 			default:

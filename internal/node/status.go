@@ -196,7 +196,19 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 		}
 		group.Replicas = append(group.Replicas, r)
 	}
+	if leadsInVain(group) {
+		group.Leader = ""
+	}
 	return group
+}
+
+// leadsInVain reports whether a group waits for an operator, though the heartbeats of a node whose disk hangs keep its leader in place.
+func leadsInVain(g *recantpb.GroupStatus) bool {
+	count := func(states ...string) int {
+		return len(slices.DeleteFunc(slices.Clone(g.Replicas), func(r *recantpb.ReplicaStatus) bool { return !slices.Contains(states, r.State) }))
+	}
+	return slices.ContainsFunc(g.Replicas, (*recantpb.ReplicaStatus).GetNeedsVouch) &&
+		count("leader", "follower", "healing") <= (len(g.Replicas)-count("joining", "left"))/2
 }
 
 // showParent gives an heir's status what holds up its parent on the same node, as the status lists no parents.

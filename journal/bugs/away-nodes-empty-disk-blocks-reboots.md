@@ -6,4 +6,5 @@
   So they polled the third, and counted it twice: as away, and as lost.
 - **Wrong guess:** That an empty replica with a vote cannot answer a poll, and so should get its copy first. It answers, and a reboot 20 ms later did no harm.
 - **Fix:** The rule counts only the disks of the two voters that stayed. The model of restarts loses no entry in 4,000 seeds of each setup.
-- **Test:** `TestAnEmptyDiskOfTheNodeThatWasAwayHoldsUpNoReboot`, in internal/verify/sim.
+- **Undone:** Either of the two may have made a majority with the third by then, so going on [can lose writes](level-old-copy-passes-for-power-cut.md). They wait for a vouch.
+- **Test:** `TestRebootsAsAnEmptyDiskGetsItsVoteBackWaitForAVouch`, in internal/verify/sim.

@@ -4,4 +4,5 @@
 - **Cause.** The rebooted replica's floor was an unacknowledged entry on the disk that was then replaced.
 - **Fix.** Once every voter has answered the census, and most have a log, the floor comes down to the best log among them. An acknowledged entry is on a majority of disks, and so on a sound one.
 - **Cost.** If the rebooted disk was old as well, which is two bad disks of three, writes that no disk holds are given up with a warning in the log, and no longer by a vouch.
-- **Test.** `TestAFloorThatNoDiskHoldsComesDownOnceAllHaveAnswered`, in the place of a test that required the wait.
+- **Undone.** That cost was [a silent loss](level-old-copy-passes-for-power-cut.md), so the group waits for a vouch again.
+- **Test.** `TestAFloorThatNoDiskHoldsWaitsForAVouch`.

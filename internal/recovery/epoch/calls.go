@@ -174,6 +174,9 @@ func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) rep
 func (k *Keeper) obey(req request) (none recovery.Report, _ error) {
 	switch req.Op {
 	case opReport:
+		if k.Host.DiskHangs() { // it could not freeze, so a plan must go on without it
+			return none, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node's disk hangs")
+		}
 		return k.report(0)
 	case opFreeze:
 		if err := k.freeze(req.Nonce, req.First); err != nil {

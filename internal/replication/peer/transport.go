@@ -77,6 +77,7 @@ type Transport struct {
 	receiver  Receiver
 	onJoin    JoinHandler
 	onCompare Comparer
+	hangs     func() bool
 	recoverer Recoverer
 	side      atomic.Pointer[side]
 	server    *grpc.Server

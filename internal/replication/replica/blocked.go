@@ -8,7 +8,7 @@ const blockedTicks = 40
 func (r *Replica) NeedsVouch() bool { return r.needsVouch.Load() && !r.host.frozen.Load() }
 
 func (r *Replica) noteWait() {
-	if !r.voter.Blocked() {
+	if !r.voter.Blocked() && !r.lacksOnlyItsVote() {
 		r.unblockedTick = r.host.ticks
 	}
 	r.needsVouch.Store(r.host.ticks > r.unblockedTick+blockedTicks)

@@ -33,7 +33,7 @@ func (f facts) LastCommitted() restart.EntryID   { return f.r.committed() }
 func (f facts) Leaderless() bool                 { return f.r.raft != nil && !f.r.Following() }
 func (f facts) LayoutConfirmed() bool            { return f.r.host.layoutConfirmed() }
 func (f facts) Format() cluster.Format           { return f.r.host.Layout().ActiveFormat() }
-func (f facts) Silent(node cluster.NodeID) bool  { return f.r.host.Peers.Silent(node) }
+func (f facts) Silent(node cluster.NodeID) bool  { return !f.r.host.mayAnswer(node) }
 func (f facts) Running(node cluster.NodeID) bool { return f.r.host.Peers.Running(node) }
 
 func (f facts) Placement() restart.Placement {

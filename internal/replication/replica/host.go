@@ -112,8 +112,8 @@ type Host struct {
 	warming bool
 	// confirming says that the control group's nodes are being asked about the layout, and confirmed that most have answered.
 	confirming, confirmed bool
-	// heardTick has when each node was last not silent.
-	heardTick map[cluster.NodeID]int
+	// heardTick has when each node was last present, and missedTick when it was last not.
+	heardTick, missedTick map[cluster.NodeID]int
 	// tombstones has what each replica that was dropped last knew.
 	tombstones map[cluster.GroupID]restart.Record
 }
@@ -137,7 +137,7 @@ func Open(c Config) (*Host, error) {
 	h.copyTurns, h.healTurn = make(chan struct{}, maxCopies), make(chan struct{}, 1)
 	h.arranger, h.contradictions = make(chan struct{}, 1), make(chan string, 1)
 	h.frozen.Store(c.Frozen)
-	h.heardTick = map[cluster.NodeID]int{}
+	h.heardTick, h.missedTick = map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	h.lingering.propose, h.lingering.sync = time.NewTimer(0), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
@@ -146,6 +146,7 @@ func Open(c Config) (*Host, error) {
 	h.replay()
 	h.cold = c.Store.StoredBytes() >= leastPrepared
 	c.Peers.OnCompare(h.compare)
+	c.Peers.ReportHangs(h.writesHang)
 	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
 	wire.RegisterLogsServer(c.Peers.Services(), logServer{host: h})
 	return h, nil

@@ -29,8 +29,7 @@ func (r *Replica) reconcile(l *leadership) {
 		return
 	}
 	move, moving := layout.Moves[r.id]
-	if !moving {
-		r.setAsideIfAway(l, layout)
+	if r.setAsideIfAway(l, layout) || !moving {
 		return
 	}
 	wanted, next := layout.Wanted(r.id), m.successor()
@@ -43,7 +42,7 @@ func (r *Replica) reconcile(l *leadership) {
 			return
 		}
 	}
-	joiners := cluster.Without(wanted, append(m.AllVoters(), cluster.NodeID(m.Away))...)
+	joiners := cluster.Without(wanted, m.Seats()...)
 	for _, id := range joiners {
 		if !m.Has(id) && l.applicants[id] != 0 {
 			next.Learners = append(next.Learners, &wire.Learner{Node: uint32(id), Ticket: l.applicants[id]})
@@ -52,7 +51,7 @@ func (r *Replica) reconcile(l *leadership) {
 			return
 		}
 	}
-	switch settled := cluster.SameNodes(m.AllVoters(), wanted); {
+	switch settled := cluster.SameNodes(m.Seats(), wanted); {
 	case !settled && r.canTakeOver(layout, joiners):
 		next.Outgoing, next.Voters, next.Learners, next.Away = m.Voters, convert[uint32](wanted), nil, 0
 		r.proposeChange(l, layout, next)

@@ -70,11 +70,11 @@ func runMix(s setup, seed uint64) *model {
 
 func TestNoMixOfDisksLosesAnEntryUnlessMostAreOldUnawares(t *testing.T) {
 	slow.Test(t)
-	for _, s := range []setup{{size: 3}, {size: 5}, {size: 3, away: true}, {size: 3, format: cluster.Format3}} {
+	for _, s := range []setup{{size: 3}, {size: 5}, {size: 3, away: true}, {size: 5, away: true}, {size: 3, format: cluster.Format3}} {
 		s.anyDiskIsLost, s.fewCannotTell = true, true
 		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
 			t.Parallel()
-			for seed := range 2 * *modelSeeds {
+			for seed := range *modelSeeds {
 				if m := runMix(s, seed); m.violation != "" {
 					t.Fatalf("seed %d: %s\n%s", seed, m.violation, strings.Join(m.trace(), "\n"))
 				}

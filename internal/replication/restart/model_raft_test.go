@@ -115,6 +115,7 @@ func (m *model) commitUpTo(n *modelNode, index int) {
 			m.saw("joint change", n.applied.Joint())
 			m.saw("reseated", n.applied.GetAway() != 0 && e.members.Away == 0 && !e.members.Joint())
 			m.saw("moved while one was away", n.applied.GetAway() != 0 && e.members.Away == 0 && e.members.Joint())
+			m.saw("set aside during a move", e.members.Joint() && len(e.members.Learners) > 0)
 			n.applied = e.members
 			m.act(n, n.Applied(e.members))
 		}

@@ -280,7 +280,7 @@ func (m *model) nextMembers(n *modelNode) *wire.Membership {
 	case !m.mayChange(n) || m.IntN(2) == 0:
 		return nil
 	case now.Joint() && slices.Contains(now.Staying(), n.id):
-		return &wire.Membership{Voters: now.Voters, Away: now.Away}
+		return &wire.Membership{Voters: now.Voters, Away: now.Away, Learners: now.Learners}
 	case now.Joint(): // another leader must end it
 		return nil
 	case ready && m.IntN(4) > 0:
@@ -291,7 +291,7 @@ func (m *model) nextMembers(n *modelNode) *wire.Membership {
 	case now.Away != 0:
 		return nil
 	case m.away && len(now.Voters) == m.size && m.IntN(4) > 0:
-		next := SetAside(now, cluster.Without(now.Staying(), n.id)[m.IntN(2)])
+		next := SetAside(now, cluster.Without(now.Staying(), n.id)[m.IntN(m.size-1)])
 		if m.planted == awayInOneStep {
 			next.Outgoing = nil
 		}

@@ -59,7 +59,8 @@ func TestTheModelKeepsEveryCommittedEntry(t *testing.T) {
 		{size: 3, anyDiskIsLost: true}: {"commit", "most disks lost"},
 		{size: 3, anyDiskIsLost: true, format: cluster.FirstRolling}: {"commit", "most disks lost"},
 		{size: 5, anyDiskIsLost: true}:                               {"commit", "most disks lost"},
-		{size: 3, away: true}:                                        {"left doubt on one answer", "old disk left doubt on one answer", "reseated", "moved while one was away", "superseded"},
+		{size: 3, away: true}:                                        {"left doubt on one answer", "old disk left doubt on one answer", "reseated", "moved while one was away", "set aside during a move", "superseded"},
+		{size: 5, away: true}:                                        {"reseated", "moved while one was away", "superseded"},
 		{size: 3, away: true, anyDiskIsLost: true}:                   {"old disk left doubt on one answer", "most disks lost"},
 	} {
 		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {

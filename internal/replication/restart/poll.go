@@ -111,6 +111,9 @@ func (m *Machine) restartPoll() {
 	if away := cluster.NodeID(m.Known.GetAway()); away != 0 && m.Known.IsVoter(self) && p.end.Index == 0 { // former.go says why
 		p.tally.require(append(m.Known.Staying(), away))
 	}
+	if m.Known.GetAway() != 0 {
+		p.tally.besideAway = m.Known.Staying()
+	}
 	p.tally.requireOf(m.Known)
 	m.count(self, m.standing())
 	m.settle()

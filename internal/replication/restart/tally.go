@@ -14,10 +14,13 @@ import (
 // With all, the one other holder of a write is among them, whoever else has forgotten. A majority that
 // leaves out the asker shares a voter with every majority that the asker was part of, or that an older
 // incarnation of it could yet be part of. Of three voters the two rules ask the same; of five, the second asks for three.
+// Of the four that stay while a fifth is away, a majority is three, so two others meet each that has the asker.
 type tally struct {
 	self cluster.NodeID
 	// memberships has the voters of each.
 	memberships [][]cluster.NodeID
+	// besideAway has the known voters, if one more is away.
+	besideAway []cluster.NodeID
 	// answers says, for each node that has answered, whether it was doubtful then.
 	answers map[cluster.NodeID]bool
 }
@@ -71,7 +74,7 @@ func (t *tally) waitingFor() (all []cluster.NodeID) {
 				sound++
 			}
 		}
-		if sound <= len(voters)/2 {
+		if 2*sound < len(voters) || 2*sound == len(voters) && !cluster.SameNodes(voters, t.besideAway) {
 			all = append(all, cluster.Without(missing, all...)...)
 		}
 	}

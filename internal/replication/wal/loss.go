@@ -19,7 +19,7 @@ const (
 
 // hasLost reports whether the log is known to have held more than replay found.
 func (l *Log) hasLost(end ending) (bool, error) {
-	if l.mark != nil && l.mark.sequence() > l.position.sequence && (!l.Unlabelled || l.mark.lineage() == l.position.lineage) {
+	if l.mark != nil && l.mark.sequence() > l.position.sequence && (l.mark.lineage() == l.position.lineage || !l.Unlabelled && !l.mark.precedes(l.states)) {
 		return true, nil
 	}
 	for _, f := range end.beyond {

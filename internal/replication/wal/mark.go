@@ -6,18 +6,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
 // bootMark notes the last frame that was synced, somewhere that survives the process but not the machine.
 // A restored disk looks like an honest one from the inside; the mark is the outside witness.
 //
 // It holds the frame's lineage and sequence, and a hash of the boot. That is zero where the boot is not known.
+// Then come the lineage again, and one group's milestone. Releases up to 0.3.0 leave those as they find them.
 type bootMark struct {
 	file vfs.File
 	boot uint64
-	buf  [24]byte
+	buf  [48]byte
+	// follows says that there is a group whose milestone to note.
+	follows bool
+	group   cluster.GroupID
 }
 
 // errMarkHeld stops a start. The mark would speak for a copy of a hung node's folder, and both would run as one incarnation.
@@ -54,7 +62,29 @@ func (m *bootMark) vouchesFor(p position) bool {
 func (m *bootMark) lineage() uint64  { return binary.BigEndian.Uint64(m.buf[:]) }
 func (m *bootMark) sequence() uint64 { return binary.BigEndian.Uint64(m.buf[8:]) }
 
-func (m *bootMark) set(p position) error {
+// milestone never falls in one log, and a replica that has refilled has passed its last disk's: that takes an election or a new seat.
+func milestone(s *wire.VoterState) uint64 { return s.GetTerm() + s.GetKnown().GetVersion() }
+
+// precedes reports whether a log has got further than the marked one, and so is no older copy of it.
+// The sequences cannot show that, as a log on a new disk counts from zero.
+func (m *bootMark) precedes(states map[cluster.GroupID]*wire.VoterState) bool {
+	be := binary.BigEndian
+	return be.Uint64(m.buf[24:]) == m.lineage() && milestone(states[cluster.GroupID(be.Uint64(m.buf[32:]))]) > be.Uint64(m.buf[40:])
+}
+
+func (m *bootMark) set(p position, records []*wire.LogRecord, states map[cluster.GroupID]*wire.VoterState) error {
+	for _, r := range slices.Backward(records) {
+		// Only a replica that is in no doubt knows how far its group has got.
+		if !r.State.GetDoubtful() {
+			m.group, m.follows = cluster.GroupID(r.Group), true
+			break
+		}
+	}
+	if m.follows {
+		binary.BigEndian.PutUint64(m.buf[24:], p.lineage)
+		binary.BigEndian.PutUint64(m.buf[32:], uint64(m.group))
+		binary.BigEndian.PutUint64(m.buf[40:], milestone(states[m.group]))
+	}
 	binary.BigEndian.PutUint64(m.buf[:], p.lineage)
 	binary.BigEndian.PutUint64(m.buf[8:], p.sequence)
 	binary.BigEndian.PutUint64(m.buf[16:], m.boot)

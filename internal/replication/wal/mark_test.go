@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
 // restart writes an entry, lets change have its way, and reports whether the next start is doubtful.
@@ -69,5 +71,23 @@ func TestAMarkSpeaksForOneProcessAtATime(t *testing.T) {
 	must(0, err)
 	if must(0, second.Close()); groups[7].State.Doubtful {
 		t.Error("once the first has ended, the mark is not believed")
+	}
+}
+
+func TestAMarkTellsAnOlderCopyFromASuccessor(t *testing.T) {
+	for term, want := range map[uint64]bool{4: true, 5: true, 6: false} {
+		write := func(o Options, term uint64, frames int) Options {
+			l, _, err := Open(o)
+			must(0, err)
+			for range frames {
+				must(0, l.Append([]*wire.LogRecord{{Group: 7, State: &wire.VoterState{Term: term}}}))
+			}
+			return o
+		}
+		o := write(onBoot("first"), 5, 10)
+		o.FS = write(onBoot("elsewhere"), term, 1).FS
+		if _, groups, err := Open(o); err != nil || !groups[7].State.Doubtful || groups[7].State.Lost != want {
+			t.Errorf("a shorter log in term %d is %v, %v", term, groups[7], err)
+		}
 	}
 }

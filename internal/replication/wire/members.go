@@ -20,6 +20,11 @@ func (m *Membership) Joint() bool { return len(m.GetOutgoing()) > 0 }
 // Staying returns the voters, less those that a joint membership is about to let go.
 func (m *Membership) Staying() []cluster.NodeID { return nodeIDs(m.GetVoters()) }
 
+// Seats returns those, and the node that is away.
+func (m *Membership) Seats() []cluster.NodeID {
+	return cluster.Without(append(m.Staying(), cluster.NodeID(m.GetAway())), 0)
+}
+
 // VoterSets returns each set of voters of which a majority is needed.
 func (m *Membership) VoterSets() [][]cluster.NodeID {
 	if m.Joint() {

@@ -29,8 +29,10 @@ type Heartbeat struct {
 	// The sender needs the link for itself, and does not merely answer.
 	Needed bool `protobuf:"varint,3,opt,name=needed,proto3" json:"needed,omitempty"`
 	// How long the sender's round trips to its peers, and the syncs of its log, have lately taken.
-	RoundTrips    []*RoundTrip `protobuf:"bytes,4,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	Sync          *Quartiles   `protobuf:"bytes,5,opt,name=sync,proto3" json:"sync,omitempty"`
+	RoundTrips []*RoundTrip `protobuf:"bytes,4,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	Sync       *Quartiles   `protobuf:"bytes,5,opt,name=sync,proto3" json:"sync,omitempty"`
+	// Since format 4. A write has long been waiting for the sender's disk.
+	Hung          bool `protobuf:"varint,6,opt,name=hung,proto3" json:"hung,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Heartbeat) GetSync() *Quartiles {
 		return x.Sync
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetHung() bool {
+	if x != nil {
+		return x.Hung
+	}
+	return false
 }
 
 type RoundTrip struct {
@@ -435,14 +444,15 @@ var File_internal_replication_wire_time_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"\n" +
-	"$internal/replication/wire/time.proto\x12\vrecant.wire\"\xe4\x01\n" +
+	"$internal/replication/wire/time.proto\x12\vrecant.wire\"\xf8\x01\n" +
 	"\tHeartbeat\x123\n" +
 	"\areading\x18\x01 \x01(\v2\x19.recant.wire.ClockReadingR\areading\x12%\n" +
 	"\x0elayout_version\x18\x02 \x01(\x04R\rlayoutVersion\x12\x16\n" +
 	"\x06needed\x18\x03 \x01(\bR\x06needed\x127\n" +
 	"\vround_trips\x18\x04 \x03(\v2\x16.recant.wire.RoundTripR\n" +
 	"roundTrips\x12*\n" +
-	"\x04sync\x18\x05 \x01(\v2\x16.recant.wire.QuartilesR\x04sync\"K\n" +
+	"\x04sync\x18\x05 \x01(\v2\x16.recant.wire.QuartilesR\x04sync\x12\x12\n" +
+	"\x04hung\x18\x06 \x01(\bR\x04hung\"K\n" +
 	"\tRoundTrip\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
 	"\x04took\x18\x02 \x01(\v2\x16.recant.wire.QuartilesR\x04took\"A\n" +

@@ -164,6 +164,14 @@ func TestANodeThatReturnsAfterASecondHasFailedWaitsForThatOne(t *testing.T) {
 		"with its disk":     func(_ *scenario, second, _ *machine) { second.start() },
 		"with an empty one": func(_ *scenario, second, _ *machine) { second.keepOnlyIdentity(); second.start() },
 		"as a stand-in":     func(s *scenario, second, left *machine) { s.destroy(second); s.standIn(left, second) },
+		"after a recovery": func(s *scenario, second, left *machine) {
+			s.requireAdviceToRecover(left)
+			if plan := s.recover(left); plan.Loses {
+				s.t.Errorf("the plan is %v", plan)
+			}
+			s.requireServiceWithin(10*time.Second, left)
+			second.start()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, oneGroup(3), func(s *scenario) {
@@ -174,6 +182,9 @@ func TestANodeThatReturnsAfterASecondHasFailedWaitsForThatOne(t *testing.T) {
 				s.requireNoService(left, away)
 				if status, err := left.status(); !strings.Contains(strings.Join(status.GetAdvice(), " "), "Start "+second.name) {
 					t.Errorf("the status gives the advice %q, %v", status.GetAdvice(), err)
+				}
+				if !away.replicaOf(away).NeedsVouch {
+					t.Error("no alert fires")
 				}
 				revive(s, second, left)
 				s.requireServiceWithin(10*time.Second, left)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,7 +54,28 @@ func TestARebootBesideALongHungDiskNeedsNoOperator(t *testing.T) {
 		s.write(leader, 3)
 		time.Sleep(70 * time.Second)
 		rebootTogether(rebooted)
-		knownbug.Shows(s.t, "hung-disk-and-reboot-stop-writes-silently", s.writeWithinAMinute(leader))
+		s.must(s.writeWithinAMinute(leader))
+		if changes := strings.Count(s.diary.String(), "changed members"); changes > 4 { // two for each group
+			t.Errorf("the members have changed %d times", changes)
+		}
+		hung.kill()
+		hung.start()
+	})
+}
+
+func TestARebootJustAfterADiskHangsAsksForAVouch(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		leader, others := s.roles()
+		hung, rebooted := others[0], others[1]
+		hung.disk.HangWrites(logDir)
+		s.write(leader, 3)
+		rebootTogether(rebooted)
+		time.Sleep(15 * time.Second)
+		if status, err := leader.status(); err != nil || status.ShardsAvailable > 0 {
+			t.Errorf("the status is %v, %v", status, err)
+		}
+		s.vouchForAll(leader, rebooted)
 		hung.kill()
 		hung.start()
 	})
@@ -76,7 +98,7 @@ func TestARebootBesideALongDeadNodeNeedsNoOperatorDuringAMove(t *testing.T) {
 		time.Sleep(70 * time.Second)
 		s.write(voters[0], 1)
 		rebootTogether(voters[1])
-		knownbug.Shows(s.t, "moving-group-never-marks-away", s.writeWithinAMinute(voters[0]))
+		s.must(s.writeWithinAMinute(voters[0]))
 		startAll(leaving, newcomer)
 	})
 }
@@ -85,16 +107,32 @@ func TestRebootsBesideALongDeadControlSeatNeedNoOperator(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 7, 1), func(s *scenario) {
 		dead := s.machines[s.layout.Control[0]-1]
+		s.issue("ann", time.Hour)
 		rest := s.leaveDown(dead)
 		rebootTogether(rest...)
-		knownbug.Shows(s.t, "five-control-seats-need-a-vouch", withinAMinute(func() error {
+		s.must(withinAMinute(func() error {
 			status, err := rest[0].status()
 			if err == nil && status.Control.Leader == "" {
 				err = errors.New("the control group has no leader")
 			}
 			return err
 		}))
+		s.mustRevoke(rest[0], "ann")
+		s.requireServiceWithin(10*time.Second, rest[0])
+
+		// With a second seat dead, the rest can still reboot in turn.
+		second, third := s.machines[s.layout.Control[3]-1], s.machines[s.layout.Control[4]-1]
+		second.losePower(0)
+		rebootTogether(third)
+		s.requireServiceWithin(10*time.Second, third)
+
+		// The first gets its vote back without the second, or the third would be missed.
 		dead.start()
+		s.awaitHealth()
+		time.Sleep(10 * time.Second)
+		third.kill()
+		s.requireServiceWithin(10*time.Second, dead)
+		startAll(second, third)
 	})
 }
 
@@ -118,7 +156,7 @@ func TestTheMarkOfAReplacedDiskSaysNothingOfItsSuccessor(t *testing.T) {
 			m.disk.Restore(current)
 		}
 		startAll(moved...)
-		knownbug.Shows(s.t, "stale-mark-calls-sound-disk-lost", s.writeWithinAMinute(s.machines[0]))
+		s.must(s.writeWithinAMinute(s.machines[0]))
 	})
 }
 

@@ -52,6 +52,7 @@ func TestRemovedNodesDoNotFoundTheShardsAgain(t *testing.T) {
 	slow.Test(t)
 	for name, c := range map[string]struct{ rebooted, cutOff bool }{
 		"rebooted and cut off": {true, true},
+		"cut off":              {cutOff: true},
 		"in reach":             {},
 	} {
 		t.Run(name, func(t *testing.T) {

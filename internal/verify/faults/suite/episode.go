@@ -192,6 +192,7 @@ func (e *episode) inject(f fault, victim, aim string) error {
 		e.logf("  %v", err)
 		return nil
 	}
+	e.disks.note(f)
 	e.result.Faults[f.name]++
 	e.result.Aims[aim]++
 	if err != nil {

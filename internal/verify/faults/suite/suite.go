@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -115,6 +116,7 @@ type round struct {
 	// unlucky is the node whose files may be damaged.
 	unlucky string
 	damage  hiddenDamage
+	disks   suspectDisks
 	// askedGroups is how many groups the cluster was last told to split into.
 	askedGroups int
 	// restored says that the rig is the second of a round with Restore.
@@ -273,6 +275,12 @@ func Total(counts map[string]int) (total int) {
 func (r *round) recover(preferredLeaders bool) (*pb.StatusResponse, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, Patience)
 	defer cancel()
+	if r.disks.mayNeedVouch() {
+		var operator sync.WaitGroup
+		operator.Go(func() { r.vouchIfAsked(ctx) })
+		defer func() { cancel(); operator.Wait() }()
+	}
+	r.disks.lost, r.disks.rebooted = false, false
 	status, err := r.awaitWhole(ctx, preferredLeaders)
 	if err != nil {
 		return nil, fmt.Errorf("the healed cluster did not recover: %w", err)

@@ -26,6 +26,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |
+| [fault-boundary](fault-boundary.md) | Which losses no rule can prevent, and why |
 | [away](away.md) | Reboots beside a node that has long been down |
 | [restart-machine](restart-machine.md) | The restart rules as a state machine that the model calls |
 | [epochs](epochs.md) | Applying a recovery: frozen hosts, epochs in the handshake, fences and salvage |

@@ -63,13 +63,14 @@ func (r Record) leastFloor() EntryID { return cmp.Or(r.LeastFloor, r.Floor) }
 
 // Logged returns the form in which a record is logged.
 func (r Record) Logged(lastIndex uint64, format cluster.Format) *wire.VoterState {
-	if format < cluster.Format4 {
-		r.LeastFloor, r.CommittedFloor = EntryID{}, EntryID{}
+	var least, committed EntryID
+	if format >= cluster.Format4 {
+		least, committed = r.LeastFloor, r.CommittedFloor
 	}
 	return &wire.VoterState{
 		Term: r.Term, Vote: r.Vote, LastIndex: lastIndex, Known: r.Known,
 		Doubtful: r.Doubtful, Lost: r.Lost, FloorTerm: r.Floor.Term, FloorIndex: r.Floor.Index, Incarnations: []byte(r.Incarnations),
-		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: r.LeastFloor.Term, LeastFloorIndex: r.LeastFloor.Index,
-		CommittedFloorTerm: r.CommittedFloor.Term, CommittedFloorIndex: r.CommittedFloor.Index,
+		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: least.Term, LeastFloorIndex: least.Index,
+		CommittedFloorTerm: committed.Term, CommittedFloorIndex: committed.Index,
 	}
 }

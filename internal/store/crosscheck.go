@@ -25,8 +25,8 @@ func (g *Group) PrepareCheck(after, upTo hlc.Timestamp) error {
 	return nil
 }
 
-// CheckStored checks what a restart would find of the changes in a range, as far as they are durable and on this disk: it reads
-// each segment that begins there from the disk, by its name, and compares the heads and index rows with the changes.
+// CheckStored checks what a restart would find of the changes in a range, as far as they are durable: it reads each local
+// segment that begins there from the disk, by its name, and compares the heads and index rows with the changes, archived ones too.
 // It calls step between small pieces of work.
 func (g *Group) CheckStored(span Range, step func() error) error {
 	state, err := g.storedState()
@@ -34,7 +34,7 @@ func (g *Group) CheckStored(span Range, step func() error) error {
 		err = g.columns[i].CheckBegunIn(state.columns[i], span.After, span.UpTo, step)
 	}
 	if err == nil {
-		err = g.checkDerived(span, step, func(hlc.Timestamp) error { return nil })
+		err = g.checkDerivedFrom(g.lackedUpTo()+1, span, step, func(hlc.Timestamp) error { return nil })
 	}
 	return g.notice(err)
 }
@@ -45,10 +45,22 @@ func (s *Store) CheckRowFiles(below uint64, limit time.Duration, step func() err
 	return s.db.CheckFiles(below, limit, step)
 }
 
-// checkDerived compares the stored rows with the durable changes in a range. It calls atBlock before each block of change records.
+// checkDerived compares the stored rows with the durable, local changes in a range. It calls atBlock before each block of change records.
 func (g *Group) checkDerived(span Range, step func() error, atBlock func(hlc.Timestamp) error) error {
+	return g.checkDerivedFrom(g.LocalFrom(), span, step, atBlock)
+}
+
+// lackedUpTo returns the time up to which a healing replica may lack history and its rows, or zero.
+func (g *Group) lackedUpTo() hlc.Timestamp {
+	if l := g.lack.Load(); l != nil {
+		return l.copied.Stamp
+	}
+	return 0
+}
+
+func (g *Group) checkDerivedFrom(from hlc.Timestamp, span Range, step func() error, atBlock func(hlc.Timestamp) error) error {
 	generation := g.columns[metaColumn].Generation()
-	err := g.compareRows(Range{max(span.After+1, g.LocalFrom()) - 1, min(span.UpTo, g.Durable().Stamp)}, step, atBlock)
+	err := g.compareRows(Range{max(span.After+1, from) - 1, min(span.UpTo, g.Durable().Stamp)}, step, atBlock)
 	g.applyMu.Lock() // a copy replaces the rows and the columns under it
 	defer g.applyMu.Unlock()
 	if errors.Is(err, ErrDamaged) && g.columns[metaColumn].Generation() != generation {
@@ -65,6 +77,7 @@ func (g *Group) compareRows(span Range, pace func() error, atBlock func(hlc.Time
 	var block hlc.Timestamp
 	var unchecked []headClaim
 	indexed := map[string]bool{} // in that block
+	packed := &packedBlocks{unpacker{group: g}, min(span.UpTo, g.EvictedUpTo()), map[string][]hlc.Timestamp{}}
 	meta := g.columns[metaColumn].Scan(span.After + 1)
 	for meta.Next() && meta.Version() <= span.UpTo {
 		if meta.Block() != block || len(unchecked) == headsAtOnce {
@@ -88,7 +101,7 @@ func (g *Group) compareRows(span Range, pace func() error, atBlock func(hlc.Time
 			continue
 		}
 		unchecked = append(unchecked, headClaim{headPrefix + string(s.key), s.version, s.first})
-		if err := g.checkIndexed(&s, block, indexed); err != nil {
+		if err := g.checkIndexed(&s, block, indexed, packed); err != nil {
 			return err
 		}
 	}
@@ -127,7 +140,7 @@ func (g *Group) checkHead(c headClaim, row string) error {
 		return codec.Damaged("the head of a key is missing, or older than its change at %v", c.version)
 	}
 	if head := versionOf(row); c.first && head != c.version {
-		record, _, err := g.columns[metaColumn].Get(nil, head)
+		record, err := g.headRecord(head)
 		newest := step{records: [columnCount][]byte{metaColumn: record}}
 		if err == nil && (!newest.describe() || string(newest.key) != c.row[len(headPrefix):]) {
 			return codec.Damaged("the head of the key that was created at %v is no change of that key", c.version)
@@ -137,7 +150,37 @@ func (g *Group) checkHead(c headClaim, row string) error {
 	return nil
 }
 
-func (g *Group) checkIndexed(s *step, block hlc.Timestamp, indexed map[string]bool) error {
+// headRecord takes an archived head's change record from its kit, or each key would cost a request.
+func (g *Group) headRecord(head hlc.Timestamp) ([]byte, error) {
+	if head <= g.EvictedUpTo() {
+		r := g.borrowReader()
+		defer r.giveBack()
+		if r.open(head) {
+			return slices.Clone(r.kit.find(metaColumn, head)), nil
+		}
+	}
+	record, _, err := g.columns[metaColumn].Get(nil, head)
+	return record, err
+}
+
+// packedBlocks answers for ascending blocks, and unpacks each term's rows once for all those up to a time.
+type packedBlocks struct {
+	unpacker
+	upTo     hlc.Timestamp
+	byPrefix map[string][]hlc.Timestamp
+}
+
+func (p *packedBlocks) lists(prefix string, block hlc.Timestamp) (bool, error) {
+	if _, found := slices.BinarySearch(p.byPrefix[prefix], block); found {
+		return true, nil
+	}
+	var listed []hlc.Timestamp
+	err := p.eachListedBlock([]string{prefix}, block, max(block, p.upTo), func(b hlc.Timestamp) bool { listed = append(listed, b); return true })
+	p.byPrefix[prefix] = listed
+	return len(listed) > 0 && listed[0] == block, err
+}
+
+func (g *Group) checkIndexed(s *step, block hlc.Timestamp, indexed map[string]bool, packed *packedBlocks) error {
 	if errors.Is(g.checkOldRows(block), ErrMissing) {
 		return nil // healing has yet to bring them
 	}
@@ -150,8 +193,8 @@ func (g *Group) checkIndexed(s *step, block hlc.Timestamp, indexed map[string]bo
 			continue
 		}
 		row, err := g.storedRow(prefix + versionText(block))
-		if indexed[prefix] = row != ""; err == nil && row == "" { // a peer that had evicted the block may have given its rows packed
-			err = g.eachListedBlock([]string{prefix}, block, block, func(hlc.Timestamp) bool { indexed[prefix] = true; return false })
+		if indexed[prefix] = row != ""; err == nil && row == "" { // even a local block's rows may have come packed from a peer
+			indexed[prefix], err = packed.lists(prefix, block)
 		}
 		if err != nil || !indexed[prefix] {
 			return cmp.Or(err, codec.Damaged("the index lacks the change at %v", s.version))

@@ -59,3 +59,28 @@ func TestComparingRowsTakesAStepForEachChange(t *testing.T) {
 		t.Errorf("%d changes took %d steps", changes, steps)
 	}
 }
+
+func TestAMissingIndexRowForArchivedHistoryIsDamage(t *testing.T) {
+	for _, packed := range []bool{false, true} {
+		a := newArchivedInFormat3(t, 1)
+		a.grow(400)
+		m := a.open(newDisk(t))
+		a.prepare(m, a.log.last().stamp)
+		check(t, m.work.Evict(m.Floor()))
+		if packed {
+			a.shrink(m)
+		}
+		old, altered := Range{UpTo: m.EvictedUpTo()}, false
+		check(t, m.CheckStored(old, noStep))
+		rewriteRows(t, m.Group, func(key, value string) string {
+			if !altered && strings.HasPrefix(key, indexPrefix) && blockOfRow(key) <= old.UpTo && isPacked(key, value) == packed {
+				altered = true
+				return ""
+			}
+			return value
+		})
+		if err := m.CheckStored(old, noStep); !altered || !errors.Is(err, ErrDamaged) {
+			t.Errorf("packed: %v, altered: %v, and the check gave %v", packed, altered, err)
+		}
+	}
+}

@@ -153,10 +153,16 @@ func (g *Group) scanIndexed(scan *changeScan, anyOf []Term) error {
 
 // eachListedBlock visits, in order, the blocks that begin from first up to a time and have any of some terms, until visit returns false.
 func (g *Group) eachListedBlock(prefixes []string, first, upTo hlc.Timestamp, visit func(block hlc.Timestamp) bool) error {
+	return (&unpacker{group: g}).eachListedBlock(prefixes, first, upTo, visit)
+}
+
+func (u *unpacker) eachListedBlock(prefixes []string, first, upTo hlc.Timestamp, visit func(block hlc.Timestamp) bool) error {
+	g := u.group
 	if err := g.checkOldRows(first); err != nil {
 		return err
 	}
-	blocks := postings{unpack: unpacker{group: g}, upTo: upTo, recent: g.recentBlocks(prefixes, first, upTo)}
+	blocks := postings{unpack: *u, upTo: upTo, recent: g.recentBlocks(prefixes, first, upTo)}
+	defer func() { *u = blocks.unpack }()
 	// A block leaves the recent ones only once it is stored, so the cursor must be the younger.
 	rows, err := g.cursor()
 	if err != nil {

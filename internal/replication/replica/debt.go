@@ -13,6 +13,8 @@ type debt struct {
 	entryBytes int
 	// measured is an index that was durable before that measure.
 	measured atomic.Uint64
+	// resumed says that what the replica may have owed before it started has been counted.
+	resumed bool
 }
 
 func diskCost(entryBytes int) uint64 { return diskBytesPerEntryByte * uint64(entryBytes) }
@@ -27,15 +29,24 @@ func (h *Host) settleDebts() {
 	total := 0
 	for _, r := range h.Replicas() {
 		d, l := &r.debt, &r.log
+		if !d.resumed && h.disk.store.reserve.Load() > 0 { // the disk has been measured
+			if d.resumed = true; h.disk.spent() {
+				d.entryBytes = l.bytesAfter(r.store.Durable().Index)
+			}
+		}
 		switch measured := d.measured.Load(); {
 		case d.entryBytes == 0 || !h.disk.full():
 			d.entryBytes = 0
 		case !r.touched && measured >= l.base.Index: // or else its log may lack some of the entries
-			d.entryBytes = min(d.entryBytes, bytesOf(l.entries[min(measured, l.end().Index)-l.base.Index:]))
+			d.entryBytes = min(d.entryBytes, l.bytesAfter(measured))
 		}
 		total += d.entryBytes
 	}
 	h.disk.owed.Store(diskCost(total))
+}
+
+func (l *memoryLog) bytesAfter(index uint64) int {
+	return bytesOf(l.entries[min(max(index, l.base.Index), l.end().Index)-l.base.Index:])
 }
 
 // fetchRoom is what one fetch of entries owes.

@@ -112,6 +112,21 @@ func TestSpentFollowersLeaveRoomToApplyTheirBacklogs(t *testing.T) {
 	}
 }
 
+func TestASpentFollowerStillOwesAfterARestart(t *testing.T) {
+	n, next := newSpentNode(t), map[*Replica]*raftpb.Message{}
+	n.offer(next)
+	for _, r := range n.Replicas() { // a start finds the same logs
+		r.debt = debt{}
+	}
+	n.disk.owed.Store(0)
+	if n.wait(); n.offer(next) > 0 {
+		t.Error("the followers took more, with no checkpoint")
+	}
+	if n.checkpoint(); n.offer(next) == 0 {
+		t.Error("a checkpoint did not let them go on")
+	}
+}
+
 func TestAnAppendThatRaftDropsLeavesNoDebt(t *testing.T) {
 	n := newSpentNode(t)
 	r := n.Replica(0)

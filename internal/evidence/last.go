@@ -16,6 +16,9 @@ import (
 // it must still lead to the chain that the replicas keep.
 const spansRow = "spans"
 
+// rememberWithin outlasts a change of leader.
+const rememberWithin = 3 * answerWithin
+
 // recall returns the spans that each group remembers. They need not end at one cut.
 func (n *Notary) recall(ctx context.Context, layout *cluster.Layout) (map[cluster.GroupID]Chain, error) {
 	reqs, chains := map[cluster.GroupID]*evidencepb.Spans{}, map[cluster.GroupID]Chain{}
@@ -32,9 +35,9 @@ func (n *Notary) recall(ctx context.Context, layout *cluster.Layout) (map[cluste
 	return chains, err
 }
 
-// remember does not fail a checkpoint, which is sound without it, as on a full disk.
+// remember does not fail a checkpoint, which is sound without it, as on a disk that is deep in its reserve.
 func (n *Notary) remember(ctx context.Context, g cluster.GroupID, chain Chain) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, n.watch.host.Peers.Stretch(rememberWithin, answerRounds))
 	defer cancel()
 	text, err := json.Marshal(chain)
 	if err == nil {
@@ -51,7 +54,7 @@ func serveLast(_ context.Context, r *replica.Replica, _ *evidencepb.Spans) (*evi
 }
 
 func serveKeep(ctx context.Context, r *replica.Replica, spans *evidencepb.Spans) (*evidencepb.Spans, error) {
-	return &evidencepb.Spans{}, r.Update(ctx, replica.Foreground, func(w *store.Writer) error {
+	return &evidencepb.Spans{}, r.Update(ctx, replica.Derived, func(w *store.Writer) error {
 		if len(spans.Json) > 0 {
 			w.SetRow(store.Signed, spansRow, spans.Json)
 		}

@@ -30,3 +30,19 @@ func TestACheckpointAfterARecentOneNeedsNoArchiveOnANewDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckpointOnFullDisksSparesTheNextTheArchive(t *testing.T) {
+	runScenario(t, archiveShape(), func(s *scenario) {
+		checkpoint := func() error {
+			_, err := callService(s.machines[0], recantpb.NewEvidenceClient, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{})
+			return err
+		}
+		vault := s.age(30 * time.Second)
+		s.leaveFree(nearlyFull)
+		s.await(checkpoint)
+		s.leaveFree(roomy)
+		s.loseArchive(vault)
+		s.must(checkpoint())
+		vault.Set(archivetest.Sound)
+	})
+}

@@ -27,6 +27,12 @@ Of the 320, every build refused 113 at once, as over the caller's share. With ta
 
 `BenchmarkAuditFromAfar`, whose reads are all first ones, made 823 requests for 34 MB before, and 830 for 35 after. It took 0.45 and 0.56 s, in one run each on overloaded cores, which does not settle what the tags cost it.
 
+## On real nodes
+
+Three nodes on two shared cores had 8 groups, a `--cache` of 32 MiB and segments of 512 KiB. They took 64,000 records of 2 KB and 192,000 edits, and 125 MB left for an archive in a local folder.
+After a restart, 320 audits by prefix began at once. All gave their 800 rows within 20 s, and none timed out. They were refused 673 times as `overloaded`, and asked again.
+That archive has no limit on its bandwidth, so the run shows only that nothing else stops them. The simulation above has one.
+
 ## What is left
 
 - **An export that meets each chunk once gains nothing,** and that is usual when it is small beside the archive. A finer table in each bundle would cure it, and changes the format.

@@ -30,7 +30,7 @@ Of the 320, every build refused 113 at once, as over the caller's share. With ta
 ## On real nodes
 
 Three nodes on two shared cores had 8 groups, a `--cache` of 32 MiB and segments of 512 KiB. They took 64,000 records of 2 KB and 192,000 edits, and 125 MB left for an archive in a local folder.
-After a restart, 320 audits by prefix began at once. All gave their 800 rows within 20 s, and none timed out. They were refused 673 times as `overloaded`, and asked again.
+After a restart, 320 audits by prefix began at once. In two runs all gave their 800 rows, within 20 and 24 s, and none timed out. They were refused some 650 times as `overloaded`, and asked again.
 That archive has no limit on its bandwidth, so the run shows only that nothing else stops them. The simulation above has one.
 
 ## What is left

@@ -4,5 +4,5 @@
 - **How it showed:** the time was copied into From.
 - **Cause:** the console showed the version, and an audit's bounds go by the commit time, which can be earlier.
 - **Fix:** a change is shown with its commit time.
-- **Cost:** where a reply has only a version, as in a list of records or of samples, the time is still the version's.
+- **Cost:** where a reply has only a version, as in a list of records or of samples, the time is rough until it is pressed. Looking up every row's could hold the browser's connections while the archive is down.
 - **Test:** `TestTheConsoleFindsWhatItShows/time` in internal/api/console.

@@ -280,7 +280,13 @@ func aMembersTimeFindsIt(k *books) {
 	k.charge()
 	k.open("audit?run=time/")
 	k.see("time/account", "time/line")
-	for _, shown := range eval[[]string](k.tab, "[...document.querySelectorAll('tbody time')].map((time) => time.textContent)") {
+	const times = "[...document.querySelectorAll('tbody time')].map((time) => time.textContent)"
+	audited := eval[[]string](k.tab, times)
+	k.open("records?prefix=time/")
+	k.see("time/account", "time/line", "About")
+	eval[[]any](k.tab, "[...document.querySelectorAll('tbody button')].map((button) => button.click())")
+	k.await("the exact times", func() bool { return k.count("tbody time") == 2 })
+	for _, shown := range append(audited, eval[[]string](k.tab, times)...) {
 		k.open("audit?run=time/&from=" + url.QueryEscape(shown))
 		k.see("time/account", "time/line")
 	}

@@ -13,6 +13,7 @@ import { actions, actor, badge, button, card, choice, facts, field, notice, reco
 import { briefFields, sideBySide } from '../ui/values.js';
 import { isLinked, linkedOutcome, linkedTable, movedSince } from './linked.js';
 import { rollbackHeading, stateBadge, statusOf, undoneNotice, whyNoResolve } from './rollback.js';
+import { changedAbout } from './timeline.js';
 
 const KINDS = {
   edited: 'Someone changed this record after the bad change, so the rollback left it alone.',
@@ -105,7 +106,7 @@ async function settlement(id, key) {
 }
 
 function comparison(conflict) {
-  const column = (title, name, tone) => ({ title, tone, doc: conflict[name], note: conflict[name] ? time(conflict[`${name}_version`]) : 'No record' });
+  const column = (title, name, tone) => ({ title, tone, doc: conflict[name], note: conflict[name] ? changedAbout(conflict.key, conflict[`${name}_version`]) : 'No record' });
   return sideBySide([column('Before', 'before'), conflict.bad_version && column('Bad', 'bad', 'bad'), column('Current', 'current', 'busy')].filter(Boolean));
 }
 

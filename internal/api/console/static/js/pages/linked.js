@@ -5,8 +5,9 @@ import { count, fieldLabel, plural } from '../lib/format.js';
 import { href } from '../lib/route.js';
 import { reword } from '../lib/wording.js';
 import { load } from '../ui/load.js';
-import { badge, checkbox, notice, table, time } from '../ui/parts.js';
+import { badge, checkbox, notice, table } from '../ui/parts.js';
 import { briefDifferences, firstThenAll } from '../ui/values.js';
+import { changedAbout } from './timeline.js';
 
 const ROWS_AT_FIRST = 20;
 
@@ -30,7 +31,7 @@ export const linkedTable = (id, { linked = [], more_linked: more }) => [
     { title: 'Kind', cell: ({ kind }) => badge(kind), style: 'tight' },
     { title: 'Later changes by', cell: ({ actors = [] }) => h('bdi', actors.join(', ')), style: 'name' },
     { title: 'To the fields', cell: ({ fields }) => fieldList(fields), style: 'name' },
-    { title: 'Last changed (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+    { title: 'Last changed (UTC)', cell: ({ key, version }) => changedAbout(key, version), style: 'tight' },
   ], linked),
   h('p.caption', more && 'Some are not listed, as they are too many or outside your token’s prefixes. ', 'Each action says what it does to these before you confirm it.'),
 ];

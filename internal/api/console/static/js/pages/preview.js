@@ -6,8 +6,9 @@ import { fieldLabel, plural } from '../lib/format.js';
 import { href } from '../lib/route.js';
 import { ranking } from '../ui/charts.js';
 import { load } from '../ui/load.js';
-import { badge, card, empty, recordLink, table, time } from '../ui/parts.js';
+import { badge, card, empty, recordLink, table } from '../ui/parts.js';
 import { briefDifferences } from '../ui/values.js';
+import { changedAbout } from './timeline.js';
 
 const names = (list, label) => ranking(list.slice(0, 10).map(({ name, count }) => ({ label: label(name), count })));
 
@@ -31,7 +32,7 @@ export const preview = (id, isPlan) => load(async () => {
       [h('span.muted', `${reply.deleted_keys.length} of ${plural(reply.rollback.counts.deleted, 'record')}`), h('a', { href: href('keys', { id, outcome: 'reverted' }) }, 'The list of keys marks each')]),
     card('Samples of the targets', table([
       { title: 'Record', cell: ({ key }) => recordLink(key, { 'data-row': true }), style: 'name' },
-      { title: 'Time (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+      { title: 'Time (UTC)', cell: ({ key, version }) => changedAbout(key, version), style: 'tight' },
       { title: 'Actor', cell: ({ actor }) => actor, style: 'name' },
       { title: 'Outcome', cell: (sample) => badge(outcomeOf(sample, isPlan)), style: 'tight' },
       { title: 'Fields', cell: ({ differences }) => briefDifferences(differences, { lines: 3, chars: 60 }), style: 'rest' },

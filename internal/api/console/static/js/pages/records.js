@@ -7,10 +7,10 @@ import { go, href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
 import { age } from '../ui/age.js';
 import { load, paged } from '../ui/load.js';
-import { actor, badge, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table, time } from '../ui/parts.js';
+import { actor, badge, button, card, empty, facts, field, form, heading, notice, recordLink, rollbackLink, submitButton, table } from '../ui/parts.js';
 import { wholeValue } from '../ui/values.js';
 import { neverStarted, statusOf } from './rollback.js';
-import { commitOf, timeline } from './timeline.js';
+import { changedAbout, changedAt, timeline } from './timeline.js';
 
 /** Calls read(), or read(asOf) if that is forbidden: an auditor who is not also a reader may read only as of a time. */
 export const readAsAllowed = (read) =>
@@ -21,7 +21,7 @@ export const fieldNames = (text = '') => text.match(/("(\\.|[^"\\])*"|[^,])+/g)?
 
 export const recordTable = (records) => table([
   { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
-  { title: 'Last changed (UTC)', cell: ({ version }) => time(version), style: 'tight' },
+  { title: 'Last changed (UTC)', cell: ({ key, version }) => changedAbout(key, version), style: 'tight' },
   { title: 'By', cell: actor, style: 'name' },
   { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },
 ], records);
@@ -89,10 +89,6 @@ function conflictWarning(id, key) {
   if (hasRole('auditor', 'operator', 'resolver')) statusOf(id).then(soften);
   return region;
 }
-
-/** Agrees with the timeline, for those who may read that. */
-const changedAt = (key, version) =>
-  (hasRole('auditor') ? load(async () => time(version, await commitOf(key, version).catch(() => version)), null) : time(version));
 
 function currentValue(key, record) {
   const warnings = (ids) => ids.map((id) => conflictWarning(id, key));

@@ -2,12 +2,13 @@
 
 import { h } from '../lib/dom.js';
 import { filterBody } from '../lib/filter.js';
-import { clip, nanosOf, rfc3339 } from '../lib/format.js';
+import { clip, nanosOf, rfc3339, timeOf } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
+import { hasRole } from '../lib/session.js';
 import { builtOn, changeOpener, commitTime, fetchChanges, runLink } from '../ui/changes.js';
 import { timeField } from '../ui/filter.js';
-import { paged } from '../ui/load.js';
-import { actor, badge, card, empty, form, rollbackLink } from '../ui/parts.js';
+import { load, paged } from '../ui/load.js';
+import { actor, badge, button, card, empty, form, rollbackLink, time } from '../ui/parts.js';
 import { briefFields } from '../ui/values.js';
 
 const PAGE_ROWS = 50;
@@ -46,6 +47,17 @@ export async function commitOf(key, version, reach = LONG_COMMIT_LAG) {
     while (page.cursor);
   }
   return commitTime(page.changes.find((change) => change.version === version) ?? { version });
+}
+
+/** When a key got a version. It agrees with audits, for those who may read them. */
+export const changedAt = (key, version) =>
+  (hasRole('auditor') ? load(async () => time(version, await commitOf(key, version).catch(() => version)), null) : time(version));
+
+/** changedAt for a row of a list. It may need the archive, so it is given to the second until it is asked for. */
+export function changedAbout(key, version) {
+  if (!hasRole('auditor')) return time(version);
+  const rough = button(`About ${timeOf(version).slice(0, 19)}`, () => rough.replaceWith(changedAt(key, version)), { style: 'link' });
+  return Object.assign(rough, { title: 'Show the exact time' });
 }
 
 /** newestVersion() resolves to the key's newest version, a deletion's too. */

@@ -2,11 +2,13 @@ package service_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -31,4 +33,23 @@ func TestWithoutAPrefixAUserChangesNothingUnderAJobsName(t *testing.T) {
 	wantEqual(t, change("ann"), ok)
 	r.name("oidc:", "sub")
 	wantEqual(t, change("billing"), ok)
+}
+
+func TestWithoutAPrefixAUserChangesNothingUnderANewJobsName(t *testing.T) {
+	var tokens []*pb.Change
+	r := (&renaming{t: t}).over(func(_ context.Context, req proto.Message) (proto.Message, error) {
+		if audit, is := req.(*pb.AuditRequest); is && audit.Prefix == auth.TokenKeyPrefix {
+			return &pb.AuditResponse{Changes: tokens}, nil
+		}
+		return nil, nil
+	})
+	r.name("", "sub")
+	var passed error
+	for _, job := range []string{"billing", "pricing", "mailing"} { // the first makes the node look
+		tokens = append(tokens, &pb.Change{Key: auth.TokenKeyPrefix + job, Value: []byte(`{"subject":"` + job + `"}`)})
+		if _, err := r.Service.SetSuspension(t.Context(), r.caller(userOf(r.idp, job)), &pb.SetSuspensionRequest{Actor: "job", Suspended: true}); err == nil {
+			passed = fmt.Errorf("the user %s made a change", job)
+		}
+	}
+	knownbug.Shows(t, "provider-user-takes-jobs-name", passed)
 }

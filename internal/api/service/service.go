@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/query"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -145,8 +146,10 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 	if err == nil {
 		if r.changes {
 			unexplained = recantpb.Code_CODE_OUTCOME_UNKNOWN
+			resp, err = call()
+		} else {
+			resp, err = contained(call)
 		}
-		resp, err = call()
 	}
 	failure := recantpb.AsError(err, unexplained)
 	if !r.unordered {
@@ -159,6 +162,11 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 		return nil, failure
 	}
 	return resp, nil
+}
+
+func contained[Resp any](call func() (*Resp, error)) (_ *Resp, err error) {
+	defer contain.Panic(&err)
+	return call()
 }
 
 func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time) error {

@@ -22,6 +22,16 @@ func (c *Change) Drawn() (versions []hlc.Timestamp) {
 	return versions
 }
 
+// ScannedAt returns the moments of those of a resolve's scans and lookups that may have shown it such a version.
+func (c *Change) ScannedAt() (moments []hlc.Timestamp) {
+	for _, scan := range c.Scans {
+		if c.Op == Resolve && scan.AsOf < c.Prev && scan.Place(c.Key) == 0 {
+			moments = append(moments, scan.AsOf)
+		}
+	}
+	return moments
+}
+
 // Suspects returns Reads in the order in which a trace blames them. That is as declared, but a resolve's drawn
 // versions come first, from the oldest on, since its trail goes on at the first of those that is tainted.
 func (c *Change) Suspects() []Ref {

@@ -50,6 +50,9 @@ type line struct {
 	below hlc.Timestamp
 	// drawn are the older versions that the resolves among them read, unless those are targets.
 	drawn []hlc.Timestamp
+	// scanned are the moments at which their scans may have read others.
+	scanned []hlc.Timestamp
+	head    hlc.Timestamp
 	// leap is the last revert that top has passed, if no change on the line has come after it.
 	leap *change.Change
 }
@@ -72,7 +75,7 @@ func (l *line) top(version, floor hlc.Timestamp) (_ *change.Change, reached hlc.
 }
 
 func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, error) {
-	l := &line{key: c.GetKey(), history: h, isTarget: isTarget, stepsLeft: MaxChanges}
+	l := &line{key: c.GetKey(), history: h, isTarget: isTarget, stepsLeft: MaxChanges, head: c.Head}
 	for flagged, version := c.Flagged, c.Head; ; {
 		at, reached, err := l.top(version, c.Onset)
 		if err != nil && !errors.Is(err, errTooLong) {
@@ -89,6 +92,9 @@ func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, err
 		next := l.linkOf(at)
 		if next.target || len(flagged) > 0 && at.Version <= flagged[len(flagged)-1].UpTo {
 			l.links = append(l.links, next)
+		}
+		if !next.target {
+			l.scanned = append(l.scanned, at.ScannedAt()...)
 		}
 		l.drawn, version = append(l.drawn, next.drawn...), at.Prev
 	}
@@ -181,7 +187,11 @@ func (l *line) hasResolve() bool {
 // holdsDrawn reports whether all that the line's resolves took values from is on the line. Otherwise one may
 // have brought back a target's value, which no target among the links accounts for. The conflict must be open.
 func (l *line) holdsDrawn() (bool, error) {
-	for _, version := range slices.Compact(slices.Sorted(slices.Values(l.drawn))) {
+	shown, err := l.shownToScans()
+	if err != nil {
+		return false, err
+	}
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(append(shown, l.drawn...)))) {
 		held, err := l.passes(version)
 		if err == nil && !held {
 			if c, err := l.history.Change(version); errors.Is(err, store.ErrNoVersion) || err == nil && c.Key != l.key {
@@ -196,6 +206,28 @@ func (l *line) holdsDrawn() (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// shownToScans returns the key's versions at the scanned moments.
+func (l *line) shownToScans() (shown []hlc.Timestamp, _ error) {
+	version := l.head
+	for _, moment := range slices.Backward(slices.Compact(slices.Sorted(slices.Values(l.scanned)))) {
+		for version > moment {
+			if l.stepsLeft--; l.stepsLeft < 0 {
+				return nil, errTooLong
+			}
+			c, err := l.history.Change(version)
+			if err != nil {
+				return nil, err
+			}
+			if c.Commit() <= moment {
+				break
+			}
+			version = c.Prev
+		}
+		shown = append(shown, version)
+	}
+	return slices.DeleteFunc(shown, func(version hlc.Timestamp) bool { return version == 0 }), nil
 }
 
 // passes reports whether the way down the line comes by a version, or zero. It reads no change that is as old.

@@ -182,12 +182,35 @@ func (s *step) scanningRepairs(ctx context.Context) (calls []*pb.Repair, _ error
 // It leaves any failure in judged.
 func (s *step) excuses(ctx context.Context, q *question, key string) bool {
 	j, keys := &s.judged, q.repair.GetKeys()
-	if _, written := slices.BinarySearch(keys, key); !written || len(keys) == 1 || j.failure != nil {
+	if _, written := slices.BinarySearch(keys, key); !written || j.failure != nil {
 		return written
+	}
+	if s.restoredFrom(q, key) {
+		return false
+	}
+	if len(keys) == 1 || j.failure != nil {
+		return true
 	}
 	read := readAt{change.Ref{Key: key}, hlc.Timestamp(q.repair.GetCommit())}
 	if read.Version, j.failure = s.versionScanned(q, key); j.failure == nil {
 		j.failure = s.learnBygone(ctx, []readAt{read})
 	}
 	return !s.bygone[read]
+}
+
+// restoredFrom reports whether a repair's write of a key is an OldRestore of what its scan read. It leaves any failure in judged.
+func (s *step) restoredFrom(q *question, key string) bool {
+	for _, number := range s.madeBy[nameOf(q.repair)] {
+		if e := &s.list[number]; e.kind&OldRestore != 0 && string(s.textAt(e.text)) == key {
+			var version hlc.Timestamp
+			version, s.judged.failure = s.versionScanned(q, key)
+			return s.isRestorable(e, version)
+		}
+	}
+	return false
+}
+
+// isRestorable reports whether an OldRestore may have taken a version of its key for clean.
+func (s *step) isRestorable(e *event, version hlc.Timestamp) bool {
+	return s.part.Cut < version && version < e.follows
 }

@@ -92,7 +92,7 @@ func (s *step) blame(number uint32, c cause) {
 	switch e := &s.list[number]; {
 	case !e.kind.isRepair() || c.place == lostPlace:
 		s.taint(number)
-	case e.kind&OldRestore != 0 && bytes.Equal(c.key, s.textAt(e.text)) && s.part.Cut < c.version && c.version < e.follows:
+	case e.kind&OldRestore != 0 && bytes.Equal(c.key, s.textAt(e.text)) && s.isRestorable(e, c.version):
 		s.taint(number)
 	case e.kind&Drawing != 0 && c.place < firstScanPlace && !s.tainted[number]:
 		s.suspicions = append(s.suspicions, suspicion{number, change.Ref{Key: string(c.key), Version: c.version}})

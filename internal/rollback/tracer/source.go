@@ -68,7 +68,7 @@ func (s *source) kindOfOwnResolve(c *change.Change) trace.Kind {
 	if table.FollowsRepairs(s.pass) && readsOthers(c) {
 		kind |= trace.Drawing
 	}
-	if c.Commit() < s.rulesSince && len(c.Drawn()) > 0 {
+	if c.Commit() < s.rulesSince && len(c.Drawn())+len(c.ScannedAt()) > 0 {
 		kind |= trace.OldRestore
 	}
 	return kind

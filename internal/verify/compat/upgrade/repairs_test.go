@@ -43,6 +43,10 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	copied := heads["copy"]
 	write(reading("rate"), "copy")
 	write(client.Transaction{Reads: []client.Ref{copied, must(c.GetMany(ctx, []string{"rate"}))[0].Ref()}}, "copy")
+	write(reading("read"), "draft")
+	drafted := heads["draft"]
+	write(reading("rate"), "draft")
+	write(client.Transaction{Scans: []client.ScanRange{{Prefix: "draft", AsOf: drafted.Version}}}, "draft")
 	write(scanning("scan/", "", ""), "scan/1")
 	write(scanning("lookup/", "n", "9"), "lookup/1")
 	write(scanning("sound/", "n", "9"), "sound/1", "sound/2", "receipt")
@@ -63,7 +67,7 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	restartAll(3)
 	s.run(next, "cluster", "finalize")
 
-	hidden := []string{"bill", "copy", "invoice", "lookup/1", "member", "payment", "read", "scan/1"}
+	hidden := []string{"bill", "copy", "draft", "invoice", "lookup/1", "member", "payment", "read", "scan/1"}
 	want := func(keys []string) {
 		s.eventually("the open conflicts are marked", func() bool {
 			for key := range heads {

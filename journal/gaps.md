@@ -72,3 +72,15 @@ No index has the readers of a range of versions, so this trace reads all history
 | Release 0.2.0's program mislabels a backup | It is that program which writes the label |
 | Past 131,072 survivors in a group's gap, sound readers are listed | It lists too much and misses nothing. Asking for each later version, as `Probe` does, should fix it, and has not been tried |
 | A shard with no copy refuses the whole plan | Founding it empty or from a backup is possible, and has not been tried |
+
+## Seeds with gaps
+
+The first 240 seeds of `TestGapSeeds` found [a hidden tear](bugs/refusal-hides-torn-transaction.md) and [a hang](bugs/recovery-hangs-on-silent-node.md). Then five fixes were taken out, one at a time, for seeds 1 to 60:
+
+| Without | First seed to fail |
+| --- | --- |
+| The refusal of a torn transaction's repeat | 4 |
+| The repair of a rollback's state | 10 |
+| The listing of a log's end | 33 |
+| A gap's reach back to the oldest lock | None. The seeds do not compare reads of the past |
+| Holding back part of a salvaged transaction | None. They lose two nodes, and both return with every group that has a gap |

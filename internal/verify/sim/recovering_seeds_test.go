@@ -249,7 +249,7 @@ func (d *disasters) settle() {
 		status, err := d.machines[0].status()
 		for _, n := range status.GetNodes() {
 			m := d.running(n.Name)
-			if m != nil && strings.Contains(n.Fenced, "holds committed writes") {
+			if m != nil && strings.Contains(n.Fenced, "keeps its data, as it holds") {
 				giveUpHistoryOf(m)
 			}
 			if m != nil && (!n.Up || n.Fenced != "" || n.Epoch != status.Epoch) {

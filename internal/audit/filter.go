@@ -109,6 +109,11 @@ func (m *Matcher) late(ctx context.Context, job *budget.Job, g *store.Group, mom
 // match, only the version, key and actor are sure to be set. It ends at an error.
 func (m *Matcher) Candidates(ctx context.Context, job *budget.Job, g *store.Group, span store.Range) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
+		// The search for the first change takes a turn too. Where nothing matches, it is all the work.
+		if err := job.Step(ctx); err != nil {
+			yield(nil, err)
+			return
+		}
 		if commit := m.Txn.Commit; commit != 0 {
 			changesAround(ctx, job, g, commit, span)(yield)
 			return

@@ -9,5 +9,7 @@
 - **Wrong guesses:** That it took an undo, or new leaders. Both runs collapsed before their first rollback. At first we also blamed the stack traces alone, and fixed only two things that the overload showed: [audits piled up](audits-pile-up-and-starve-the-node.md), and [groups went round](leaders-go-round-on-starved-nodes.md).
 - **What is left:** On three cores, handovers for speed and the look-ups of marks that follow them once stretched a rollback to about 100 s, of the 124 that the drill allows.
   **`TestAWideSpreadOnAgedRecords`, with 24 groups, still collapses in another way.** It failed on two cores both before and after the fix, passed on three, and failed one run of two on five that other work shared.
-  On two, audits took about half of the nodes' time outside the detector, nearly all in those stack traces, and leaders lost their majorities. Why audits keep that share was not found.
+  On two, audits took about half of the nodes' time outside the detector, nearly all in those stack traces, and leaders lost their majorities. They kept that share because [their seeks took no turn](searches-begin-outside-the-budget.md), which is fixed.
+  At a tenth of its rate of changes, that drill now finishes on two cores. **At its own rate it still fails there**, in one run on cores that other work shared, and it was not run again on more.
+  Before that fix, neither a Pebble without the stack traces nor shorter turns ended the collapse. The staff's 2,000 reads a second, which never queue, may be more than two raced cores can serve. That was not shown.
 - **Test:** `store.TestMissingRetryRowsAreMostlyKnownWithoutTheDB`, and the drill's test on three cores.

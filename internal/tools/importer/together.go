@@ -42,7 +42,7 @@ func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outc
 func recheckUnchanged(ctx context.Context, c *client.Client, set []Outcome) {
 	for _, row := range pick(set, func(row *Outcome) bool { return row.Unchanged && !row.Write.Overwrite }) {
 		if row.found.Version == row.Write.IfVersion {
-			row.Unchanged = row.found.Value == nil // or else the commit checks it
+			row.Unchanged = row.Write.Op == client.OpDelete // or else the commit checks it
 		} else if own, err := row.wroteFound(ctx, c); !own {
 			row.Unchanged = false
 			row.Err = cmp.Or[error](err, recantpb.Errorf(client.CodeVersionMismatch, "%.100q has changed since, though to the row's value", row.Write.Key))

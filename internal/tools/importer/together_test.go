@@ -39,6 +39,13 @@ func TestASetFailsIfARecordHasSinceGotItsRowsValue(t *testing.T) {
 	wantLoad(t, c, rowOfSet("a", "1")+rowOfSet("b", "1"), skipping, importer.Options{}, "version_mismatch version_mismatch")
 	wantValueOfA(t, c, "")
 
+	b, err := c.Get(t.Context(), "b")
+	if err != nil {
+		t.Fatal(err)
+	}
+	held := fmt.Sprintf(`{"op":"put","key":"b","value":1,"if_version":"%s","together":"1"}`, b.Version)
+	wantLoad(t, c, rowOfSet("a", "1")+held, skipping, importer.Options{}, "written written")
+
 	own := `{"op":"put","key":"c","value":1,"together":"2","reason":"salvaged: version 1"}` + "\n"
 	wantLoad(t, c, own, skipping, importer.Options{}, "written")
 	wantLoad(t, c, own+rowOfSet("d", "2"), skipping, importer.Options{}, "unchanged written")

@@ -15,18 +15,20 @@ func TestASalvageGoesOnOnceTheArchiveIsBack(t *testing.T) {
 		s := &scenario{world: w}
 		s.write(w.machines[0], 3)
 		vault := s.age(5 * time.Second)
-		editFor := func(seconds int) {
-			for premium := range seconds {
-				s.edit("clerk", premium)
-				time.Sleep(time.Second)
-			}
+		for premium := range 20 {
+			s.edit("clerk", premium)
+			time.Sleep(time.Second)
 		}
-		editFor(30)
+		// The search for where the histories part goes back 1, 3, 7 and at last 127 s from the last write, into those edits.
+		lastWrite := time.Now().Add((127 - 15) * time.Second)
+		s.awaitEviction(s.machines[1].segments()/2, s.machines[1])
+		time.Sleep(time.Until(lastWrite.Add(-70 * time.Second)))
 		left, lost := s.machines[2], s.except(s.machines[2])
-		s.awaitHealth()
 		left.stop()
 		time.Sleep(3 * time.Second)
-		editFor(15) // the search for where the histories part doubles its step, and so overshoots
+		s.edit("lost", 77)
+		time.Sleep(time.Until(lastWrite))
+		s.edit("lost", 78)
 		s.destroy(lost...)
 		left.start()
 		s.standIn(left, lost[0])[0].vault.Store(vault)

@@ -232,6 +232,7 @@ func TestACopyFromAHealingReplicaTakesNoHistoryAway(t *testing.T) {
 		before := g.MissingBytes()
 		_, err := shortCopy(healing, g)
 		same(t, "a sequel is refused, for want of segments", errors.Is(err, ErrMissing), g == behind)
+		same(t, "an empty sequel is given", err == nil, g == halfHealed)
 		same(t, "MissingBytes", g.MissingBytes(), before)
 		var forAnother bytes.Buffer
 		check(t, healing.Export(&forAnother, open().ShortManifest()))

@@ -26,7 +26,10 @@ func (o *outdated) list() []string {
 }
 
 // Outdated returns them for a group that this node leads. Their traces must take steps there, even if nothing changes.
-func (s *Index) Outdated(lead *term.Term) []string { return s.states.In(lead).outdated.list() }
+func (s *Index) Outdated(lead *term.Term) []string {
+	st := s.states.In(lead)
+	return slices.Concat(st.outdated.list(), st.catchingUp())
+}
 
 func (o *outdated) set(id string, is bool) {
 	o.changing.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
@@ -38,9 +39,28 @@ func (m marker) goal() (hlc.Timestamp, error) {
 	return goal, err
 }
 
+// reaches reports whether a trace has all of a group's changes up to a goal. It rests after the last, which may be short of that.
+func reaches(g *store.Group, through, goal hlc.Timestamp) bool {
+	if through >= goal {
+		return true
+	}
+	next, err := lookup.NextChangeIn(g, through)
+	return err == nil && next > goal
+}
+
+// catchingUp returns the rollbacks whose new traces this leader has seen to be short of their goals.
+func (st *state) catchingUp() (ids []string) {
+	for id, goal := range st.goals.Range {
+		if goal != hlc.Timestamp(0) {
+			ids = append(ids, id.(string))
+		}
+	}
+	return ids
+}
+
 // catchUp takes the marks from the new index, if a save has brought that far enough.
 func (m marker) catchUp(ctx context.Context, through hlc.Timestamp) error {
-	if goal, err := m.goal(); err != nil || goal == 0 || through < goal {
+	if goal, err := m.goal(); err != nil || goal == 0 || !reaches(m.lead.Replica.Store(), through, goal) {
 		return err
 	}
 	if err := m.awaitLoaded(ctx); err != nil {

@@ -11,7 +11,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-func TestAResolveThatWasCurrentAtTheFloorIsFound(t *testing.T) {
+// openGroup returns an empty group, and a way to add a change to it.
+func openGroup(t *testing.T) (*store.Group, func(key string, op change.Op, rollback string) hlc.Timestamp) {
 	require := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -19,9 +20,9 @@ func TestAResolveThatWasCurrentAtTheFloorIsFound(t *testing.T) {
 	}
 	s, err := store.Open(vfs.NewMem(), "store", []cluster.GroupID{0}, store.Options{CacheBytes: 1 << 20, Unpaced: true})
 	require(err)
-	defer func() { require(s.Close()) }()
+	t.Cleanup(func() { require(s.Close()) })
 	g := s.Group(0)
-	write := func(key string, op change.Op, rollback string) hlc.Timestamp {
+	return g, func(key string, op change.Op, rollback string) hlc.Timestamp {
 		w, c := g.NewWriter(), &change.Change{Key: key, Op: op, Actor: "clerk", Rollback: rollback}
 		w.Begin(1)
 		require(w.Append(c, store.Content{Value: []byte("1")}))
@@ -29,12 +30,18 @@ func TestAResolveThatWasCurrentAtTheFloorIsFound(t *testing.T) {
 		require(g.Apply(g.Applied().Index+1, 1, fragment))
 		return c.Version
 	}
+}
+
+func TestAResolveThatWasCurrentAtTheFloorIsFound(t *testing.T) {
+	g, write := openGroup(t)
 	write("quiet", change.Put, "")
 	write("edited", change.Put, "")
 	saved := write("open", change.Put, "")
 	resolve := write("quiet", change.Resolve, "rb-1")
 	write("edited", change.Resolve, "rb-1")
-	require(g.RaiseFloor(write("open", change.Resolve, "rb-2"), func() error { return nil }))
+	if err := g.RaiseFloor(write("open", change.Resolve, "rb-2"), func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
 	write("edited", change.Put, "")
 
 	for key, want := range map[string]bool{"quiet": true, "edited": true, "open": false} {

@@ -3,11 +3,13 @@ package wal
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -74,20 +76,36 @@ func TestAMarkSpeaksForOneProcessAtATime(t *testing.T) {
 	}
 }
 
+func writeFrames(o Options, term uint64, frames int) Options {
+	l, _, err := Open(o)
+	must(0, err)
+	for range frames {
+		must(0, l.Append([]*wire.LogRecord{{Group: 7, State: &wire.VoterState{Term: term}}}))
+	}
+	return o
+}
+
 func TestAMarkTellsAnOlderCopyFromASuccessor(t *testing.T) {
 	for term, want := range map[uint64]bool{4: true, 5: true, 6: false} {
-		write := func(o Options, term uint64, frames int) Options {
-			l, _, err := Open(o)
-			must(0, err)
-			for range frames {
-				must(0, l.Append([]*wire.LogRecord{{Group: 7, State: &wire.VoterState{Term: term}}}))
-			}
-			return o
-		}
-		o := write(onBoot("first"), 5, 10)
-		o.FS = write(onBoot("elsewhere"), term, 1).FS
+		o := writeFrames(onBoot("first"), 5, 10)
+		o.FS = writeFrames(onBoot("elsewhere"), term, 1).FS
 		if _, groups, err := Open(o); err != nil || !groups[7].State.Doubtful || groups[7].State.Lost != want {
 			t.Errorf("a shorter log in term %d is %v, %v", term, groups[7], err)
 		}
 	}
+}
+
+func TestAMarkOutlastsAStartOnAnEmptyDisk(t *testing.T) {
+	o, older := onBoot("first"), onBoot("elsewhere")
+	writeFrames(older, 5, 5)
+	writeFrames(o, 5, 10)
+	o.FS = vfs.NewMem()
+	writeFrames(o, 0, 1)
+	o.FS = older.FS
+	_, groups, err := Open(o)
+	var passed error
+	if !must(groups, err)[7].State.Lost {
+		passed = errors.New("an older disk passes for one that has only rebooted")
+	}
+	knownbug.Shows(t, "empty-start-erases-boot-mark", passed)
 }

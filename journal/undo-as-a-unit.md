@@ -53,5 +53,5 @@ The aim was 3 times at most, and it is narrowly missed. Single changes took 0.71
 
 - Linking has no revert beside it, and one goroutine joins the units and sends their rows.
 - A prepare reads ahead its keys' current values, which a revert does not need. Each key is also decoded from about eight messages.
-- The driver holds every key of every unit while it links, which sets the limit of about 4 million.
+- The driver held every key of every unit while it linked, which set a limit of about 4 million. It now [holds only the transactions](bugs/linking-holds-every-key.md).
 - Units were not timed beside heavy traffic, nor were bulk resolves of linked conflicts, which take a two-phase commit for each set.

@@ -44,7 +44,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	suspensions := suspension.New(rt, recs, sys, terms)
 	rollbacks := record.NewStore(rt, sys)
 	history := lookup.New(rt, b, rollbacks)
-	linker := link.New(rt, b, rollbacks, history)
+	linker := link.New(rt, b, terms, rollbacks, history, o.Store.CacheBytes)
 	decider := decide.New(rt, b, terms, rollbacks, recs.Transactions())
 	indexes := index.New(rt, b, recs, rollbacks, terms, o.ConflictMarkBytes)
 	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})

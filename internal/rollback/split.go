@@ -57,6 +57,9 @@ func (s *Splitter) Split(row store.Row) error {
 	case under(term.DeferredRows):
 		s.give(s.heirOf(row.Key[len(term.DeferredRows):]), row)
 		return nil
+	case under(table.LinkingRow(id)) && strings.HasPrefix(id, idPrefix):
+		s.give(s.heirOf(record.Prefix+id), row)
+		return nil
 	case under(table.LinkRows(id)) && strings.HasPrefix(id, idPrefix) && table.IsTieRow(row.Key):
 		return s.splitTies(row)
 	case under(table.SuspensionRow("")), under(table.LinkRows(id)), under(table.IndexList), row.Key == table.FenceRow(id), row.Key == table.CaughtUpRow(id),

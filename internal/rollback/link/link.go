@@ -1,35 +1,38 @@
 // Package link finds the transactions among a rollback's targets, before anything is decided or traced.
 //
-// The driver gathers the members that the selector names, adds their siblings, and sorts them all into units.
+// The driver gathers the members that the selector names, adds their siblings (gather.go), and sorts them all into units.
 // Each group then stores its own keys of those, in numbered batches (rows.go). All of it follows from history
-// alone, so a plan and its real pass share it.
+// alone, so a plan and its real pass share it. The next driver goes on from where this one has come (progress.go).
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
+	"math/rand/v2"
+	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/unit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
-	"github.com/harbor-mutual/recant/internal/system/fanout"
-	"github.com/harbor-mutual/recant/recantpb"
+	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
 const (
-	// maxHeld keys, transactions and extra targets together take about 1 GB of the driver's memory.
-	maxHeld = 6_000_000
+	// maxHeldBytes of the driver's memory are enough for over 20 million changes, at two to a transaction.
+	maxHeldBytes = 1 << 30
 	// pageMembers with the longest keys fit in a page.
 	pageMembers = 4000
+	// The keys get an eighth of the size of the cache, within these bounds.
+	leastRoom, mostRoom = 256 << 10, 64 << 20
 )
 
 // Linker is one node's part in linking.
@@ -38,6 +41,9 @@ type Linker struct {
 	budget    *budget.Budget
 	rollbacks *record.Store
 	lookup    *lookup.Lookup
+	terms     *term.Runner
+	// room is the memory for the keys that a driver holds at a time.
+	room int
 
 	named   *route.Method[*pb.MembersRequest, *pb.Members]
 	unnamed *route.Method[*pb.Members, *pb.Members]
@@ -45,8 +51,8 @@ type Linker struct {
 }
 
 // New registers the node's handlers.
-func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store, history *lookup.Lookup) *Linker {
-	s := &Linker{rt: rt, budget: b, rollbacks: rollbacks, lookup: history}
+func New(rt *route.Router, b *budget.Budget, terms *term.Runner, rollbacks *record.Store, history *lookup.Lookup, cacheBytes int64) *Linker {
+	s := &Linker{rt: rt, budget: b, rollbacks: rollbacks, lookup: history, terms: terms, room: int(min(max(cacheBytes/8, leastRoom), mostRoom))}
 	s.named = route.Register(rt, "rollback.named", route.Leader, s.handleNamed)
 	s.unnamed = route.Register(rt, "rollback.unnamed", route.Leader, s.handleUnnamed).ByKeys(keysOf)
 	s.store = route.Register(rt, "rollback.link", route.Leader, handleStore).Divided()
@@ -69,78 +75,93 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// Link returns what the record is to say of its units, which is nil if there are none.
-func (s *Linker) Link(ctx context.Context, rec *record.Record) (*record.Units, error) {
-	l := &linking{Linker: s, id: rec.ID, targets: rec.Targets(), found: *rec.Units}
-	l.end, l.found.First = target.SetOf(l.targets).End(), hlc.Max
-	err := l.gather(ctx)
+// Link returns what the record is to say of its units, which is nil if there are none. home is the record's group.
+// ctx must end when groups are split, and before Link is called again.
+func (s *Linker) Link(ctx context.Context, home *replica.Replica, rec *record.Record) (*record.Units, error) {
+	l := s.begin(home, rec)
+	defer l.job.Pause()
+	err := l.resume(ctx)
+	if err == nil && !l.Done {
+		err = l.run(ctx)
+	}
 	if why, refused := errors.AsType[refusal](err); refused {
-		return &record.Units{Refusal: "It has changed nothing. " + string(why)}, nil
+		l.Found, err = record.Units{Refusal: "It has changed nothing. " + string(why)}, nil
 	}
-	if transactions, _ := l.graph.Size(); transactions == 0 || err != nil {
+	if err != nil || l.origin() != l.Origin {
+		return nil, cmp.Or(err, errOutdated)
+	}
+	if err := l.tidy(ctx); err != nil && !replica.LacksRoom(err) {
 		return nil, err
 	}
-	first, err := s.lookup.FirstTarget(ctx, l.targets)
-	if err != nil {
-		return nil, err
+	if l.Found.Rows == "" && l.Found.Refusal == "" {
+		return nil, nil
 	}
-	l.found.First = min(l.found.First, first)
-	return &l.found, l.save(ctx)
+	s.rt.Clock().Observe(l.Found.At)
+	return &l.Found, nil
 }
 
-// linking is one attempt.
+// linking is one driver's work.
 type linking struct {
 	*Linker
-	id      string
+	rec     *record.Record
 	targets *pb.Targets
 	// end is the last version at which the selector finds its targets by itself.
-	end hlc.Timestamp
+	end  hlc.Timestamp
+	home *replica.Replica
+	job  *budget.Job
 
-	graph unit.Graph
-	extra []change.Ref
-	found record.Units
+	progress
+	// saved is its row, as of savedAt. inMemory says that no more is to be saved.
+	saved    []byte
+	savedAt  time.Time
+	inMemory bool
+
+	graph  unit.Graph
+	extras int
+	// unsaved are the last pages of the list.
+	unsaved        [][]byte
+	unsavedMembers int
 }
 
-func (l *linking) gather(ctx context.Context) error {
-	err := fanout.ReadThrough(ctx, l.rollbacks.TargetGroups(l.targets), func(ctx context.Context, g cluster.GroupID, from string) (*pb.Members, error) {
-		return l.named.Call(ctx, g, &pb.MembersRequest{Rollback: l.id, Targets: l.targets, From: from, Limit: pageMembers})
-	}, func(page *pb.Members) error {
-		l.found.Singles = l.found.Singles || page.GetSingles()
-		return l.add(page.GetMembers(), true)
-	})
+func (s *Linker) begin(home *replica.Replica, rec *record.Record) *linking {
+	layout := s.rt.Layout()
+	l := &linking{
+		Linker: s, rec: rec, targets: rec.Targets(), end: target.SetOf(rec.Targets()).End(), home: home, job: s.budget.Start(budget.Rollback, rec.ID),
+		savedAt: time.Now(), inMemory: layout.ActiveFormat() < cluster.Format4,
+	}
+	l.progress = progress{Origin: l.origin(), Found: *rec.Units, List: table.MemberRows(rec.ID, rand.Uint64()), Unread: []cursor{{Span: cluster.Span{Last: layout.Shards - 1}}}}
+	l.Found.First = hlc.Max
+	return l
+}
+
+func (l *linking) run(ctx context.Context) error {
+	if l.Found.Rows != "" {
+		return l.save(ctx)
+	}
+	if err := l.gatherNamed(ctx); err != nil {
+		return err
+	}
+	if err := l.gatherSiblings(ctx); err != nil {
+		return err
+	}
+	if l.graph.Transactions() == 0 {
+		l.Found = record.Units{}
+		return nil
+	}
+	first, err := persist(ctx, l, func() (hlc.Timestamp, error) { return l.lookup.FirstTarget(ctx, l.targets) })
 	if err != nil {
 		return err
 	}
-	for ids := range l.graph.Incomplete(pageMembers) {
-		members, err := l.lookup.MembersOf(ctx, ids)
-		if err != nil {
-			return err
-		}
-		members, err = lookup.AskOfMembers(ctx, l.rt, l.unnamed, l.targets, members, func(layout *cluster.Layout, m *pb.Member) cluster.GroupID { return layout.GroupOf(m.GetKey()) })
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(members, func(m *pb.Member) bool { return !recantpb.Within(l.found.Within, m.GetKey()) }) {
-			return refusal("Some of its transactions also changed keys outside the prefixes of the token that created it. An operator who may reach all their keys can undo them.")
-		}
-		l.found.Added += uint64(len(members))
-		if err := l.add(members, false); err != nil {
-			return err
-		}
-	}
-	return nil
+	l.Found.First, l.Found.Extra, l.Found.Transactions = min(l.Found.First, first), l.extras > 0, uint64(l.graph.Transactions())
+	l.Found.Rows, l.Room, l.Ranges = table.AttemptRows(l.rec.ID, rand.Uint64()), l.room, l.rt.Layout().Ranges
+	return l.save(ctx)
 }
 
-func (l *linking) add(members []*pb.Member, named bool) error {
-	for _, m := range members {
-		version := hlc.Timestamp(m.GetVersion())
-		l.graph.Add(&change.Change{Key: m.GetKey(), Version: version, Prev: hlc.Timestamp(m.GetPrev()), Op: change.Op(m.GetOp()), Txn: lookup.TxnOf(m), Members: int(m.GetOf())})
-		if l.found.First = min(l.found.First, version); !named || version > l.end {
-			l.extra = append(l.extra, change.Ref{Key: m.GetKey(), Version: version})
-		}
-	}
-	if transactions, keys := l.graph.Size(); transactions+keys+len(l.extra)/2 > maxHeld {
-		return refusal(fmt.Sprintf("Its transactions have over %d keys, which is too many for one rollback. Divide the range with from and to, and undo the newest part first.", keys-1))
-	}
-	return nil
+// persist repeats a call until it succeeds or ctx ends, so that a group's fault costs none of what is in memory.
+func persist[T any](ctx context.Context, l *linking, call func() (T, error)) (result T, _ error) {
+	l.terms.Persist(ctx, l.rec.Key(), func() (err error) {
+		result, err = call()
+		return err
+	})
+	return result, ctx.Err()
 }

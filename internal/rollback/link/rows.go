@@ -1,8 +1,8 @@
 package link
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
+	"github.com/harbor-mutual/recant/internal/rollback/unit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -22,13 +23,17 @@ const (
 )
 
 // saver has the groups store their parts of the units. It keeps to one layout, so a split makes it fail.
+//
+// Invariant: a row is the same whichever driver sends it, since an earlier one's may arrive at any time. So batches and
+// lists are cut by the progress's Ranges, and a group that has been made since gets what the split would have given it.
 type saver struct {
 	*linking
 	layout *cluster.Layout
 	links  *pb.Links
 
-	// The batch being filled. It is full once some group has a chunk's keys.
+	// The batch being filled. It is full once some range has a chunk's keys.
 	ties        map[cluster.GroupID][]*pb.Tie
+	inRange     map[cluster.GroupID]int
 	units, keys uint32
 	full        bool
 
@@ -37,11 +42,21 @@ type saver struct {
 }
 
 func (l *linking) save(ctx context.Context) error {
-	transactions, _ := l.graph.Size()
-	l.found.Rows, l.found.Extra, l.found.Transactions = table.AttemptRows(l.id, rand.Uint64()), len(l.extra) > 0, uint64(transactions)
-	s := &saver{linking: l, layout: l.rt.Placement(), links: l.found.Links(), ties: map[cluster.GroupID][]*pb.Tie{}, unsent: map[cluster.GroupID]*pb.LinkRows{}}
-	if err := s.saveUnits(ctx); err != nil {
+	s := &saver{
+		linking: l, layout: l.rt.Placement(), links: l.Found.Links(),
+		ties: map[cluster.GroupID][]*pb.Tie{}, inRange: map[cluster.GroupID]int{}, unsent: map[cluster.GroupID]*pb.LinkRows{},
+	}
+	if len(s.layout.Ranges) < len(l.Ranges) {
+		return errUnheardSplit
+	}
+	parts, err := l.graph.Sort(pages{ctx, l}, l.Room)
+	if err != nil {
 		return err
+	}
+	for l.Found.Count, l.Found.LargeKeys = uint64(parts.Units), uint64(parts.LargeKeys); l.Stored < parts.Len; {
+		if err := s.saveNext(ctx, parts); err != nil {
+			return err
+		}
 	}
 	if err := s.saveExtra(ctx); err != nil {
 		return err
@@ -55,61 +70,83 @@ func (l *linking) save(ctx context.Context) error {
 	return s.send(ctx, 0)
 }
 
-func (s *saver) saveUnits(ctx context.Context) error {
-	largest := 0
-	for u := range s.graph.Units() {
-		s.found.Count++
-		if s.units++; u.TooLarge() {
-			if s.found.LargeKeys += uint64(len(u.Keys)); len(u.Keys) > largest {
-				s.found.SharedKey, largest = u.Busiest, len(u.Keys)
-			}
+// saveNext has the groups store one more part. The last one's rows may be left unsent.
+func (s *saver) saveNext(ctx context.Context, parts *unit.Parts) error {
+	units, err := parts.Read(s.Stored)
+	for i := 0; err == nil && i < len(units); i++ {
+		err = s.saveUnit(ctx, units[i])
+	}
+	if err == nil && len(s.ties) > 0 {
+		err = s.endBatch(ctx)
+	}
+	if s.Stored++; err != nil || s.Stored == parts.Len {
+		return err
+	}
+	if err := s.send(ctx, 0); err != nil {
+		return err
+	}
+	return s.saveIfDue(ctx)
+}
+
+func (s *saver) saveUnit(ctx context.Context, u unit.Unit) error {
+	shared := unit.Key{Name: s.Found.SharedKey, Members: s.Shares}
+	if s.units++; u.TooLarge() && (u.Size > s.Largest || u.Size == s.Largest && u.Busiest.Busier(shared)) {
+		s.Found.SharedKey, s.Shares, s.Largest = u.Busiest.Name, u.Busiest.Members, u.Size
+	}
+	for i, key := range u.Keys {
+		tie, shard := &pb.Tie{Key: key.Name}, s.layout.ShardOf(key.Name)
+		if key.Prev < s.Found.First || key.Members == 1 && !s.Found.Singles {
+			tie.Version, tie.Prev, tie.Op = uint64(key.Version), uint64(key.Prev), recantpb.Op(key.Op)
 		}
-		for i, key := range u.Keys {
-			tie, g := &pb.Tie{Key: key.Name}, s.layout.GroupOf(key.Name)
-			if key.Prev < s.found.First || key.Members == 1 && !s.found.Singles {
-				tie.Version, tie.Prev, tie.Op = uint64(key.Version), uint64(key.Prev), recantpb.Op(key.Op)
-			}
-			if !u.TooLarge() {
-				tie.Unit, tie.Keys, tie.Several = s.units, uint32(len(u.Keys)), u.Several
-			}
-			s.ties[g], s.keys = append(s.ties[g], tie), s.keys+1
-			if s.full = s.full || len(s.ties[g]) >= table.ChunkKeys || s.keys >= batchKeys; s.full && (u.TooLarge() || i == len(u.Keys)-1) {
-				if err := s.endBatch(ctx); err != nil {
-					return err
-				}
+		if !u.TooLarge() {
+			tie.Unit, tie.Keys, tie.Several = s.units, uint32(u.Size), u.Busiest.Members > 1
+		}
+		g, then := s.layout.Ranges.Holding(shard).Group, s.Ranges.Holding(shard).Group
+		s.ties[g], s.inRange[then], s.keys = append(s.ties[g], tie), s.inRange[then]+1, s.keys+1
+		if s.full = s.full || s.inRange[then] >= table.ChunkKeys || s.keys >= batchKeys; s.full && (u.TooLarge() || i == len(u.Keys)-1) {
+			if err := s.endBatch(ctx); err != nil {
+				return err
 			}
 		}
 	}
-	if len(s.ties) == 0 {
-		return nil
-	}
-	return s.endBatch(ctx)
+	return nil
 }
 
 func (s *saver) endBatch(ctx context.Context) error {
 	for g, ties := range s.ties {
 		slices.SortFunc(ties, func(a, b *pb.Tie) int { return strings.Compare(a.GetKey(), b.GetKey()) })
 		value, err := (&pb.Ties{Ties: ties}).MarshalVT()
-		if err != nil {
+		if err := cmp.Or(err, s.job.Step(ctx)); err != nil {
 			return err
 		}
-		s.put(g, table.TieRow(s.links, s.found.Batches), value)
+		s.put(g, table.TieRow(s.links, s.Found.Batches), value)
 	}
 	clear(s.ties)
-	s.found.Batches, s.units, s.keys, s.full = s.found.Batches+1, 0, 0, false
+	clear(s.inRange)
+	s.Found.Batches, s.units, s.keys, s.full = s.Found.Batches+1, 0, 0, false
 	return s.send(ctx, sendBytes)
 }
 
 func (s *saver) saveExtra(ctx context.Context) error {
-	byGroup := map[cluster.GroupID][]hlc.Timestamp{}
-	for _, ref := range s.extra {
-		g := s.layout.GroupOf(ref.Key)
-		byGroup[g] = append(byGroup[g], ref.Version)
+	if !s.Found.Extra {
+		return nil
 	}
-	for g, versions := range byGroup {
+	byRange := map[cluster.Span][]hlc.Timestamp{}
+	err := s.eachMember(ctx, func(m *member) {
+		if m.extra {
+			span := s.Ranges.Holding(s.layout.ShardOf(string(m.Key))).Span()
+			byRange[span] = append(byRange[span], m.Version)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for span, versions := range byRange {
 		slices.Sort(versions)
 		for some := range slices.Chunk(versions, versionsPerRow) {
-			s.put(g, table.ExtraRows(s.links)+some[0].String(), table.ListOf(some))
+			for _, r := range s.layout.Ranges.Within(span) {
+				s.put(r.Group, table.ExtraRows(s.links)+some[0].String(), table.ListOf(some))
+			}
 			if err := s.send(ctx, sendBytes); err != nil {
 				return err
 			}
@@ -130,11 +167,11 @@ func (s *saver) send(ctx context.Context, bytes int) error {
 	if s.unsentBytes <= bytes {
 		return nil
 	}
-	stamps, err := s.store.CallAll(ctx, s.unsent)
+	s.job.Pause()
+	stamps, err := persist(ctx, s.linking, func() (map[cluster.GroupID]*pb.Stamp, error) { return s.store.CallAll(ctx, s.unsent) })
 	for _, stamp := range stamps {
-		s.found.At = max(s.found.At, hlc.Timestamp(stamp.GetStamp()))
+		s.Found.At = max(s.Found.At, hlc.Timestamp(stamp.GetStamp()))
 	}
 	s.unsent, s.unsentBytes = map[cluster.GroupID]*pb.LinkRows{}, 0
-	s.rt.Clock().Observe(s.found.At)
 	return err
 }

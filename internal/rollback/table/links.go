@@ -26,6 +26,12 @@ func AttemptRows(id string, attempt uint64) string {
 	return fmt.Sprintf("%s%016x/", LinkRows(id), attempt)
 }
 
+// LinkingRow has, since format 4, how far the driver has come in finding them. It begins MemberRows too, and all are in the record's group.
+func LinkingRow(id string) string { return LinkRows(id) + "-" }
+
+// MemberRows begins the pages of one list of the members that the driver has gathered.
+func MemberRows(id string, list uint64) string { return fmt.Sprintf("%s%016x/", LinkingRow(id), list) }
+
 const tieTag, extraTag, wholeTag = "k", "x", "w"
 
 // TieRows holds pb.Ties, by batch.

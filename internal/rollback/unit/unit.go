@@ -1,67 +1,136 @@
 // Package unit sorts the transactions among a rollback's targets into units, each of which is undone whole or not at all.
 //
-// A key gets one revert for all its targets, so transactions that share a key are in one unit.
+// A key gets one revert for all its targets, so transactions that share a key are in one unit. Only the transactions
+// are held in memory. Their members are in a List, which is read once for each share of the keys that fits.
 package unit
 
 import (
 	"cmp"
-	"iter"
-	"slices"
+	"hash/maphash"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// Member is one change of a transaction.
+type Member struct {
+	Key           []byte
+	Version, Prev hlc.Timestamp
+	Op            change.Op
+	Txn           change.TxnID
+	// Of is how many changes the transaction made, and Number is what Graph.Add gave it.
+	Of, Number int32
+}
+
+// List has the members that were added to a graph, in that order.
+type List interface {
+	Pages() int
+	// Read visits those of one page. Each lasts until visit returns.
+	Read(page int, visit func(*Member)) error
+}
 
 // Graph joins transactions by their keys. The zero Graph is empty.
 type Graph struct {
-	txnNumbers map[change.TxnID]int32
-	keyNumbers map[string]int32
-	txns       []transaction
-	keys       []Key
+	txns []transaction
+	// incomplete numbers those that are missing some members.
+	incomplete          map[change.TxnID]int32
+	members, longestKey int
 }
 
 type transaction struct {
-	id change.TxnID
-	// parent leads to the unit's oldest transaction.
-	parent         int32
-	added, changes uint16
+	commit hlc.Timestamp
+	shard  uint32
+	// parent leads to the unit's oldest transaction, whose keys counts the whole unit's.
+	parent, keys int32
+	// missing of its changes have yet to be added.
+	missing, changes uint16
 }
 
-// Key is one of a unit's, with the first of its members that was added.
-type Key struct {
-	Name          string
-	Version, Prev hlc.Timestamp
-	Op            change.Op
-	// Members is how many it has.
-	Members int32
-	// txn is one of the key's transactions.
-	txn int32
-}
-
-// Add takes one member of a transaction. None may be added twice.
-func (g *Graph) Add(c *change.Change) {
-	name, id := c.Key, c.Txn
-	if g.txnNumbers == nil {
-		g.txnNumbers, g.keyNumbers = map[change.TxnID]int32{}, map[string]int32{}
+// Add takes a member, and sets its Number. None may be added twice.
+func (g *Graph) Add(m *Member) {
+	if g.incomplete == nil {
+		g.incomplete = map[change.TxnID]int32{}
 	}
-	t, known := g.txnNumbers[id]
+	t, known := g.incomplete[m.Txn]
 	if !known {
 		t = int32(len(g.txns))
-		g.txnNumbers[id], g.txns = t, append(g.txns, transaction{id, t, 0, uint16(c.Members)})
+		g.incomplete[m.Txn], g.txns = t, append(g.txns, transaction{commit: m.Txn.Commit, shard: m.Txn.Shard, parent: t, missing: uint16(m.Of), changes: uint16(m.Of)})
 	}
-	g.txns[t].added++
-	k, known := g.keyNumbers[name]
-	if !known {
-		g.keyNumbers[name], g.keys = int32(len(g.keys)), append(g.keys, Key{name, c.Version, c.Prev, c.Op, 1, t})
+	if g.txns[t].missing--; g.txns[t].missing == 0 {
+		delete(g.incomplete, m.Txn)
+	}
+	m.Number, g.members, g.longestKey = t, g.members+1, max(g.longestKey, len(m.Key))
+}
+
+// Transactions returns how many there are.
+func (g *Graph) Transactions() int { return len(g.txns) }
+
+const (
+	// entryBytes is about what a transaction takes in all, or an entry in one of the maps.
+	entryBytes = 40
+	// However little room there is, joining reads the list no more than mostJoins times.
+	mostJoins = 8
+)
+
+// Bytes returns about how much memory the graph will have needed, beyond the room that it is given.
+func (g *Graph) Bytes() int {
+	return entryBytes * (len(g.txns) + len(g.incomplete) + g.members/mostJoins)
+}
+
+// Incomplete returns transactions of which some members have not been added, with up to about so many members.
+// It looks from one number on, and returns the next.
+func (g *Graph) Incomplete(from, members int) (ids []change.TxnID, next int) {
+	for next = from; next < len(g.txns) && members > 0; next++ {
+		if t := g.txns[next]; t.missing > 0 {
+			ids, members = append(ids, change.TxnID{Commit: t.commit, Shard: t.shard}), members-int(t.changes)
+		}
+	}
+	return ids, next
+}
+
+// join unites the transactions that share a key. It knows a key by 128 bits, under seeds that nobody outside the process has.
+func (g *Graph) join(list List, room int) error {
+	seed, checkSeed := maphash.MakeSeed(), maphash.MakeSeed()
+	passes, met := uint64(min(g.members*entryBytes/room+1, mostJoins)), map[[2]uint64]int32{}
+	for pass := range passes {
+		clear(met)
+		for page := range list.Pages() {
+			err := list.Read(page, func(m *Member) {
+				hash := maphash.Bytes(seed, m.Key)
+				if hash%passes != pass {
+					return
+				}
+				key := [2]uint64{hash, maphash.Bytes(checkSeed, m.Key)}
+				if other, known := met[key]; known {
+					g.unite(m.Number, other)
+				} else {
+					met[key] = m.Number
+					g.txns[g.root(m.Number)].keys++
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Graph) unite(a, b int32) {
+	older, newer := g.root(a), g.root(b)
+	if older == newer {
 		return
 	}
-	g.keys[k].Members++
-	older, newer := g.root(t), g.root(g.keys[k].txn)
-	if g.txns[newer].id.Commit < g.txns[older].id.Commit {
+	if g.compare(newer, older) < 0 {
 		older, newer = newer, older
 	}
 	g.txns[newer].parent = older
+	g.txns[older].keys += g.txns[newer].keys
+}
+
+// compare puts older transactions first.
+func (g *Graph) compare(a, b int32) int {
+	return cmp.Or(cmp.Compare(g.txns[a].commit, g.txns[b].commit), cmp.Compare(a, b))
 }
 
 func (g *Graph) root(t int32) int32 {
@@ -70,78 +139,4 @@ func (g *Graph) root(t int32) int32 {
 		t = g.txns[t].parent
 	}
 	return t
-}
-
-// Size returns how many transactions and keys there are.
-func (g *Graph) Size() (transactions, keys int) { return len(g.txns), len(g.keys) }
-
-// Incomplete yields the transactions of which some members have not been added, with about so many members at a time.
-func (g *Graph) Incomplete(members int) iter.Seq[[]change.TxnID] {
-	return func(yield func([]change.TxnID) bool) {
-		var ids []change.TxnID
-		room := members
-		for _, t := range g.txns {
-			if t.added >= t.changes {
-				continue
-			}
-			if ids, room = append(ids, t.id), room-int(t.changes); room <= 0 {
-				if !yield(ids) {
-					return
-				}
-				ids, room = nil, members
-			}
-		}
-		if len(ids) > 0 {
-			yield(ids)
-		}
-	}
-}
-
-// Unit is some keys that transactions join.
-type Unit struct {
-	Keys []Key
-	// Busiest is the key that is in the most of its transactions.
-	Busiest string
-	// Several says that it has more than one.
-	Several bool
-}
-
-// TooLarge reports whether the unit has more keys than one undo may.
-func (u Unit) TooLarge() bool { return len(u.Keys) > recantpb.MaxUnitKeys }
-
-// Units yields them oldest first, so that keys which were written together are read together.
-func (g *Graph) Units() iter.Seq[Unit] {
-	type place struct {
-		commit    hlc.Timestamp
-		root, key int32
-	}
-	order := make([]place, len(g.keys))
-	for i, k := range g.keys {
-		root := g.root(k.txn)
-		order[i] = place{g.txns[root].id.Commit, root, int32(i)}
-	}
-	slices.SortFunc(order, func(a, b place) int {
-		if a.commit != b.commit {
-			return cmp.Compare(a.commit, b.commit)
-		}
-		return cmp.Compare(a.root, b.root)
-	})
-	return func(yield func(Unit) bool) {
-		for rest := order; len(rest) > 0; {
-			n := 1
-			for n < len(rest) && rest[n].root == rest[0].root {
-				n++
-			}
-			u, most := Unit{Keys: make([]Key, n)}, int32(0)
-			for i, p := range rest[:n] {
-				k := g.keys[p.key]
-				if u.Keys[i] = k; k.Members > most || k.Members == most && k.Name < u.Busiest {
-					u.Busiest, most = k.Name, k.Members
-				}
-			}
-			if u.Several, rest = most > 1, rest[n:]; !yield(u) {
-				return
-			}
-		}
-	}
 }

@@ -27,6 +27,9 @@ type recordID struct {
 	version hlc.Timestamp
 }
 
+// valueColumn is the column of a recordID that stands for a version's value.
+const valueColumn = -1
+
 func (u unfetched) Error() string { return u.Unwrap().Error() }
 
 func (u unfetched) Unwrap() error {
@@ -69,21 +72,47 @@ func (w *Writer) storedRecord(dst []byte, column int, version hlc.Timestamp) ([]
 	if w.group.columns[column].Near(version) {
 		return w.group.record(dst, column, version)
 	}
+	return w.fetchedRecord(dst, recordID{column, version})
+}
+
+func (w *Writer) fetchedRecord(dst []byte, id recordID) ([]byte, error) {
 	w.fetched.mu.Lock()
 	defer w.fetched.mu.Unlock()
-	id := recordID{column, version}
 	switch record, known := w.fetched.records[id]; {
 	case !known:
 		return dst, unfetched{w, id}
 	case record == nil:
-		return dst, noVersion(version)
+		return dst, noVersion(id.version)
 	default:
 		return append(dst, record...), nil
 	}
 }
 
+// valueOf is the reader's, but asks the archive for the value and not for its records. A small one may be built from far larger ones.
+func (w *Writer) valueOf(version hlc.Timestamp) ([]byte, error) {
+	value, err := w.reader.valueOf(version)
+	if _, lacking := errors.AsType[unfetched](err); !lacking {
+		return value, err
+	}
+	id := recordID{valueColumn, version}
+	if w.reader.value, err = w.fetchedRecord(w.reader.value[:0], id); err != nil || len(w.reader.value) == 0 {
+		return nil, err
+	}
+	return w.reader.value, nil
+}
+
+func (u unfetched) read() ([]byte, error) {
+	if u.id.column != valueColumn {
+		return u.writer.group.record([]byte{}, u.id.column, u.id.version)
+	}
+	r := u.writer.group.borrowReader()
+	defer r.giveBack()
+	value, err := r.valueOf(u.id.version)
+	return append([]byte{}, value...), err
+}
+
 func (u unfetched) fetch() error {
-	record, err := u.writer.group.record([]byte{}, u.id.column, u.id.version)
+	record, err := u.read()
 	if errors.Is(err, ErrNoVersion) {
 		record = nil
 	} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/store/delta"
 )
 
 func TestAFragmentGetsAllThatItNeedsOfTheArchive(t *testing.T) {
@@ -39,5 +40,45 @@ func TestAFragmentGetsAllThatItNeedsOfTheArchive(t *testing.T) {
 		}))
 		same(t, "it fetched more than is otherwise kept", (attempts-1)*len(value) > maxFetchedBytes, true)
 		same(t, "most of that has been let go", w.fetched.bytes <= maxFetchedBytes, true)
+	})
+}
+
+func TestAFragmentDoesNotHoldWhatItsValuesAreBuiltFrom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const smallBytes = 1 << 10
+		a, noise, large := newArchived(t, 4), rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
+		var shorten delta.Builder
+		shorten.Keep(smallBytes)
+		shorten.Drop(len(large) - smallBytes)
+		cut := make([]change.Change, 32)
+		for i := range cut {
+			cut[i] = change.Change{Key: fmt.Sprint("large/", i), Op: change.Patch}
+			_, _ = noise.Read(large)
+			a.commit(func(w *Writer) error {
+				return errors.Join(w.Append(&change.Change{Key: cut[i].Key, Op: change.Put}, Content{Value: large}),
+					w.Append(&cut[i], Content{Value: large[:smallBytes], Delta: shorten.Delta()}),
+					w.Append(&change.Change{Key: cut[i].Key, Op: change.Delete}, Content{}))
+			})
+		}
+		m, floor := a.open(newDisk(t)), a.log.last().stamp
+		a.prepare(m, floor)
+		check(t, m.work.Evict(floor))
+		w, held := m.NewWriter(), 0
+		check(t, Fetching(t.Context(), func() (err error) {
+			w.Begin(1)
+			for i := 0; i < len(cut) && err == nil; i++ {
+				_, err = w.Value(cut[i].Version)
+			}
+			for i := 0; i < len(cut) && err == nil; i++ {
+				err = w.Append(&change.Change{Key: cut[i].Key, Op: change.Revert, Restores: cut[i].Version}, Content{})
+			}
+			return err
+		}))
+		for _, record := range w.fetched.records {
+			held += cap(record)
+		}
+		if held == 0 || held > 2*len(cut)*smallBytes {
+			t.Errorf("%d values of %d bytes took %d", len(cut), smallBytes, held)
+		}
 	})
 }

@@ -320,7 +320,7 @@ func (w *Writer) Next(key string, after hlc.Timestamp) (hlc.Timestamp, error) {
 
 // Value is Group.Value over the Writer's view. The result lasts as long as Record's.
 func (w *Writer) Value(version hlc.Timestamp) ([]byte, error) {
-	value, err := w.reader.valueOf(version)
+	value, err := w.valueOf(version)
 	return value, w.group.notice(err)
 }
 

@@ -6,4 +6,4 @@
 - **Fix:** `store.Fetching` keeps a fragment's records until it ends. A bundle has at most 1.5 MiB of archived values, and 48 of them.
 - **Cost:** More commits. The bound on bundles needs format 4.
 - **Tests:** `store.TestAFragmentGetsAllThatItNeedsOfTheArchive`.
-- **Limit:** A small value may be stored as a delta on a large one. A unit of 1,000 such keys in one group has its leader hold all the large ones at once. That was not run at size.
+- **Later:** This fix made a leader [hold the large values that small ones are built from](small-archived-values-hold-large-ones.md).

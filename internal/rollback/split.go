@@ -150,7 +150,7 @@ func (s *Splitter) splitTally(row store.Row, sum *decided) error {
 	for heir := range s.heirs {
 		part := partOf(sum.byHeir, heir)
 		part.Cursor, part.Done, part.DecidedAt, part.First = whole.GetCursor(), whole.GetDone(), whole.GetDecidedAt(), whole.GetFirst()
-		if part.Listed, part.Batch, part.BatchKey = whole.GetListed(), whole.GetBatch(), whole.GetBatchKey(); heir == 0 {
+		if part.Listed, part.Batch, part.BatchKey, part.Large = whole.GetListed(), whole.GetBatch(), whole.GetBatchKey(), whole.GetLarge(); heir == 0 {
 			part.InLargeUnits, part.Shared = whole.GetInLargeUnits(), whole.GetShared()
 		}
 		if keys := keysIn(part); keys > keysLeft {

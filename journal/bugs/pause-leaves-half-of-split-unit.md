@@ -6,4 +6,4 @@
 - **Fix:** A reverted key counts as it did before, and the size comes first. So every driver finds the same fate.
 - **Cost:** A driver that comes back to a batch reads those values again.
 - **Tests:** `sim.TestALargeUnitIsStillSplitAfterAPause`.
-- **Limit:** If a unit is too large only by its rows in indexes, and those are deleted during the pause, its remaining keys may still be listed as `linked`.
+- **Later:** [Deleting indexes](deleted-indexes-leave-half-of-split-unit.md) during the pause still did it.

@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -52,6 +53,19 @@ func sizeOf(keys []judged, notesEach int) (size footprint.Size) {
 	return size
 }
 
+// tooLarge goes by what an earlier driver found, once some group has begun to close the unit. Indexes may have come or gone since.
+func (d *unitDriver) tooLarge(batch uint32, keys []judged, size footprint.Size) bool {
+	if !slices.ContainsFunc(keys, func(k judged) bool { return k.closed }) {
+		return !size.FitsUnit()
+	}
+	size.Index = 0
+	return !size.FitsUnit() || isAmong(d.large, batch, keys[0].GetTie().GetUnit())
+}
+
+func isAmong(units []*pb.UnitOfBatch, batch, unit uint32) bool {
+	return slices.ContainsFunc(units, func(u *pb.UnitOfBatch) bool { return u.GetBatch() == batch && u.GetUnit() == unit })
+}
+
 // archivedWork is added for each value from the archive. Its fragment is repeated for it, and it may be built from a far larger one.
 const archivedWork = 32 << 10
 
@@ -69,6 +83,9 @@ func workOf(reverts []*pb.Judged, size footprint.Size) int {
 // countLarge adds a key of a unit that is too large to a tally.
 func (w *worker) countLarge(tally *pb.Tally, t *tied) {
 	tally.InLargeUnits++
+	if w.format >= cluster.Format4 && t.GetUnit() != largeUnits && !isAmong(tally.GetLarge(), tally.GetBatch(), t.GetUnit()) {
+		tally.Large = append(tally.Large, &pb.UnitOfBatch{Batch: tally.GetBatch(), Unit: t.GetUnit()})
+	}
 	shared := &pb.SharedKey{Key: t.GetKey(), UnitKeys: t.GetKeys(), Targets: t.targets}
 	if w.format >= cluster.Format4 && t.GetSeveral() && record.SharedKeyOf(shared).Beats(record.SharedKeyOf(tally.GetShared())) {
 		tally.Shared = shared

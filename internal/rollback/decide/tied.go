@@ -191,15 +191,15 @@ func (s *Decider) handleClose(ctx context.Context, r *replica.Replica, req *pb.C
 	tally, _, err := working(ctx, s, r, req.GetOrder(), func(g *Group) *fanout.Long[*pb.Tally] { return &g.closing }, req.GetCall(),
 		func(ctx context.Context, w *worker) (_ *pb.Tally, err error) {
 			for err == nil && req.GetFirst() <= w.tally.GetBatch() && w.tally.GetBatch() < end {
-				err = w.closeBatch(ctx, req.GetBatches()[w.tally.GetBatch()-req.GetFirst()])
+				err = w.closeBatch(ctx, req.GetFirst(), req.GetBatches()[w.tally.GetBatch()-req.GetFirst()])
 			}
 			return w.finish(ctx, err)
 		})
 	return &pb.CloseResponse{Done: tally != nil && (tally.GetBatch() >= end || tally.GetBatch() < req.GetFirst()), Batch: tally.GetBatch()}, err
 }
 
-// closeBatch is for the batch at the cursor.
-func (w *worker) closeBatch(ctx context.Context, left *pb.Leftovers) error {
+// closeBatch is for the batch at the cursor. Every group has closed those before first.
+func (w *worker) closeBatch(ctx context.Context, first uint32, left *pb.Leftovers) error {
 	ties, err := table.ReadTies(w.replica.Store(), w.req.GetTargets().GetLinks(), w.tally.GetBatch())
 	if err != nil {
 		return err
@@ -214,6 +214,7 @@ func (w *worker) closeBatch(ctx context.Context, left *pb.Leftovers) error {
 		w.cases[i].held, w.cases[i].tied.large = has(left.GetHeld(), tie.GetUnit()), has(left.GetLarge(), tie.GetUnit())
 	}
 	return w.commit(ctx, func(_ *store.Writer, next *pb.Tally, done int) {
+		next.Large = slices.DeleteFunc(next.GetLarge(), func(u *pb.UnitOfBatch) bool { return u.GetBatch() < first })
 		for _, c := range w.cases[:done] {
 			if !c.tied.reverted {
 				countTargets(next, w.req.GetOrder(), c.tied.targets)

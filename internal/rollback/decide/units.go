@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -32,6 +31,8 @@ type unitDriver struct {
 	rec    *record.Record
 	order  *pb.DecideRequest
 	groups []cluster.GroupID
+	// large are from the tallies that it began with.
+	large []*pb.UnitOfBatch
 }
 
 var errSetBack = errors.New("a group has lost some outcomes")
@@ -42,9 +43,9 @@ func (s *Decider) decideUnits(ctx context.Context, rec *record.Record) error {
 	if err != nil {
 		return err
 	}
-	d, first := &unitDriver{s, rec, orderOf(rec), slices.Sorted(maps.Keys(tallies))}, uint32(math.MaxUint32)
+	d, first := &unitDriver{s, rec, orderOf(rec), slices.Sorted(maps.Keys(tallies)), nil}, uint32(math.MaxUint32)
 	for _, tally := range tallies {
-		first = min(first, tally.GetBatch())
+		first, d.large = min(first, tally.GetBatch()), append(d.large, tally.GetLarge()...)
 	}
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -134,7 +135,7 @@ func (d *unitDriver) attempt(ctx context.Context, batch uint32, units []uint32, 
 	bundles := newBundler(d.rt.Placement(), maxKeys)
 	for _, unit := range slices.Sorted(maps.Keys(byUnit)) {
 		size := sizeOf(byUnit[unit], len(header))
-		if fates[unit] = fateOf(byUnit[unit], size); len(fates[unit].reverts) > 0 && !order.GetPass().GetDry() {
+		if fates[unit] = fateOf(byUnit[unit], d.tooLarge(batch, byUnit[unit], size)); len(fates[unit].reverts) > 0 && !order.GetPass().GetDry() {
 			bundles.add(unit, fates[unit].reverts, workOf(fates[unit].reverts, size))
 		}
 	}
@@ -166,7 +167,7 @@ type fate struct {
 }
 
 // fateOf takes all the keys of a unit that the groups know of. After a recovery, that may not be all.
-func fateOf(keys []judged, size footprint.Size) (f fate) {
+func fateOf(keys []judged, large bool) (f fate) {
 	held := false
 	for _, k := range keys {
 		switch outcome := k.GetOutcome(); {
@@ -181,7 +182,7 @@ func fateOf(keys []judged, size footprint.Size) (f fate) {
 		}
 	}
 	switch {
-	case !size.FitsUnit() && (held || f.reverts != nil):
+	case large && (held || f.reverts != nil):
 		return fate{large: true}
 	case held:
 		return fate{leftovers: true}

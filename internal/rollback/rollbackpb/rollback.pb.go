@@ -82,7 +82,7 @@ func (x StepRequest_Do) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepRequest_Do.Descriptor instead.
 func (StepRequest_Do) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Pass names one run over a rollback's targets: the dry one or the real one. Each has its own rows.
@@ -389,7 +389,9 @@ type Tally struct {
 	// The decided keys whose units were too large.
 	InLargeUnits uint64 `protobuf:"varint,16,opt,name=in_large_units,json=inLargeUnits,proto3" json:"in_large_units,omitempty"`
 	// Since format 4: the best of the group's keys in units that have too many bytes.
-	Shared        *SharedKey `protobuf:"bytes,30,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared *SharedKey `protobuf:"bytes,30,opt,name=shared,proto3" json:"shared,omitempty"`
+	// Since format 4: the units with too many bytes, in those batches that the group has begun to close and others may not have.
+	Large         []*UnitOfBatch `protobuf:"bytes,31,rep,name=large,proto3" json:"large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +545,65 @@ func (x *Tally) GetShared() *SharedKey {
 	return nil
 }
 
+func (x *Tally) GetLarge() []*UnitOfBatch {
+	if x != nil {
+		return x.Large
+	}
+	return nil
+}
+
+type UnitOfBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Unit          uint32                 `protobuf:"varint,2,opt,name=unit,proto3" json:"unit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnitOfBatch) Reset() {
+	*x = UnitOfBatch{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnitOfBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnitOfBatch) ProtoMessage() {}
+
+func (x *UnitOfBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnitOfBatch.ProtoReflect.Descriptor instead.
+func (*UnitOfBatch) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnitOfBatch) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *UnitOfBatch) GetUnit() uint32 {
+	if x != nil {
+		return x.Unit
+	}
+	return 0
+}
+
 // Decisions are the keys that got their outcomes at one stamp. The first two lists and the last are the conflicts.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -559,7 +620,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +632,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +645,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Decisions) GetEdited() []string {
@@ -645,7 +706,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +718,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +731,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DecideRequest) GetPass() *Pass {
@@ -728,7 +789,7 @@ type TallyRequest struct {
 
 func (x *TallyRequest) Reset() {
 	*x = TallyRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +801,7 @@ func (x *TallyRequest) String() string {
 func (*TallyRequest) ProtoMessage() {}
 
 func (x *TallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +814,7 @@ func (x *TallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyRequest.ProtoReflect.Descriptor instead.
 func (*TallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TallyRequest) GetPass() *Pass {
@@ -791,7 +852,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +864,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +877,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomesRequest) GetPass() *Pass {
@@ -872,7 +933,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +945,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +958,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomesResponse) GetKeys() []*recantpb.KeyOutcome {
@@ -923,7 +984,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +996,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1009,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stamp) GetStamp() uint64 {
@@ -1004,7 +1065,7 @@ type StepRequest struct {
 
 func (x *StepRequest) Reset() {
 	*x = StepRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1077,7 @@ func (x *StepRequest) String() string {
 func (*StepRequest) ProtoMessage() {}
 
 func (x *StepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1090,7 @@ func (x *StepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
 func (*StepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepRequest) GetDo() StepRequest_Do {
@@ -1228,7 +1289,7 @@ type StepResponse struct {
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1301,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1314,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepResponse) GetPending() bool {
@@ -1360,7 +1421,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1433,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1446,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Repair) GetCommit() uint64 {
@@ -1421,7 +1482,7 @@ type RepairRead struct {
 
 func (x *RepairRead) Reset() {
 	*x = RepairRead{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1494,7 @@ func (x *RepairRead) String() string {
 func (*RepairRead) ProtoMessage() {}
 
 func (x *RepairRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1507,7 @@ func (x *RepairRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRead.ProtoReflect.Descriptor instead.
 func (*RepairRead) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairRead) GetKey() string {
@@ -1480,7 +1541,7 @@ type RepairReads struct {
 
 func (x *RepairReads) Reset() {
 	*x = RepairReads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1553,7 @@ func (x *RepairReads) String() string {
 func (*RepairReads) ProtoMessage() {}
 
 func (x *RepairReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1566,7 @@ func (x *RepairReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReads.ProtoReflect.Descriptor instead.
 func (*RepairReads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairReads) GetRollback() string {
@@ -1534,7 +1595,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1607,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1620,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -1588,7 +1649,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1661,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1674,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -1640,7 +1701,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1713,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1726,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -1684,7 +1745,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1757,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1770,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -1730,7 +1791,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1803,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1816,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -1788,7 +1849,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1861,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1874,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -1876,7 +1937,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1949,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1962,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -1940,7 +2001,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2013,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2026,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -2040,7 +2101,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2113,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2126,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -2110,7 +2171,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2183,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2196,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -2177,7 +2238,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2250,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2263,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -2234,7 +2295,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2307,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2320,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -2305,7 +2366,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2378,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2391,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2372,7 +2433,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2445,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2458,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Undoers) GetId() string {
@@ -2427,7 +2488,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2500,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2513,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2494,7 +2555,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2567,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2580,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2575,7 +2636,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2648,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2661,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -2638,7 +2699,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2711,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2724,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -2706,7 +2767,7 @@ type SharedKey struct {
 
 func (x *SharedKey) Reset() {
 	*x = SharedKey{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2779,7 @@ func (x *SharedKey) String() string {
 func (*SharedKey) ProtoMessage() {}
 
 func (x *SharedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2792,7 @@ func (x *SharedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedKey.ProtoReflect.Descriptor instead.
 func (*SharedKey) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SharedKey) GetKey() string {
@@ -2778,7 +2839,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x06R\x05after\"\xf8\x03\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\"\xac\x04\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x06R\x06cursor\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x1d\n" +
@@ -2798,7 +2859,11 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05batch\x18\x0e \x01(\rR\x05batch\x12\x1b\n" +
 	"\tbatch_key\x18\x0f \x01(\tR\bbatchKey\x12$\n" +
 	"\x0ein_large_units\x18\x10 \x01(\x04R\finLargeUnits\x122\n" +
-	"\x06shared\x18\x1e \x01(\v2\x1a.recant.rollback.SharedKeyR\x06shared\"\xb6\x01\n" +
+	"\x06shared\x18\x1e \x01(\v2\x1a.recant.rollback.SharedKeyR\x06shared\x122\n" +
+	"\x05large\x18\x1f \x03(\v2\x1c.recant.rollback.UnitOfBatchR\x05large\"7\n" +
+	"\vUnitOfBatch\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x12\n" +
+	"\x04unit\x18\x02 \x01(\rR\x04unit\"\xb6\x01\n" +
 	"\tDecisions\x12\x16\n" +
 	"\x06edited\x18\x01 \x03(\tR\x06edited\x12\x1c\n" +
 	"\tovertaken\x18\x02 \x03(\tR\tovertaken\x12\x1a\n" +
@@ -3001,7 +3066,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
@@ -3009,102 +3074,104 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*Links)(nil),                   // 3: recant.rollback.Links
 	(*Author)(nil),                  // 4: recant.rollback.Author
 	(*Tally)(nil),                   // 5: recant.rollback.Tally
-	(*Decisions)(nil),               // 6: recant.rollback.Decisions
-	(*DecideRequest)(nil),           // 7: recant.rollback.DecideRequest
-	(*TallyRequest)(nil),            // 8: recant.rollback.TallyRequest
-	(*OutcomesRequest)(nil),         // 9: recant.rollback.OutcomesRequest
-	(*OutcomesResponse)(nil),        // 10: recant.rollback.OutcomesResponse
-	(*Stamp)(nil),                   // 11: recant.rollback.Stamp
-	(*StepRequest)(nil),             // 12: recant.rollback.StepRequest
-	(*StepResponse)(nil),            // 13: recant.rollback.StepResponse
-	(*Repair)(nil),                  // 14: recant.rollback.Repair
-	(*RepairRead)(nil),              // 15: recant.rollback.RepairRead
-	(*RepairReads)(nil),             // 16: recant.rollback.RepairReads
-	(*Reads)(nil),                   // 17: recant.rollback.Reads
-	(*Verdict)(nil),                 // 18: recant.rollback.Verdict
-	(*Extent)(nil),                  // 19: recant.rollback.Extent
-	(*Refs)(nil),                    // 20: recant.rollback.Refs
-	(*Range)(nil),                   // 21: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 22: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 23: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 24: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 25: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 26: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 27: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 28: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 29: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 30: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 31: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 32: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 33: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 34: recant.rollback.ConflictResponse
-	(*SharedKey)(nil),               // 35: recant.rollback.SharedKey
-	nil,                             // 36: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 37: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 38: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 39: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 40: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 41: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 42: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 43: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 44: recant.v1.Change
-	(*recantpb.Error)(nil),          // 45: recant.v1.Error
-	(*recantpb.Count)(nil),          // 46: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 47: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 48: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 49: recant.v1.Conflict
+	(*UnitOfBatch)(nil),             // 6: recant.rollback.UnitOfBatch
+	(*Decisions)(nil),               // 7: recant.rollback.Decisions
+	(*DecideRequest)(nil),           // 8: recant.rollback.DecideRequest
+	(*TallyRequest)(nil),            // 9: recant.rollback.TallyRequest
+	(*OutcomesRequest)(nil),         // 10: recant.rollback.OutcomesRequest
+	(*OutcomesResponse)(nil),        // 11: recant.rollback.OutcomesResponse
+	(*Stamp)(nil),                   // 12: recant.rollback.Stamp
+	(*StepRequest)(nil),             // 13: recant.rollback.StepRequest
+	(*StepResponse)(nil),            // 14: recant.rollback.StepResponse
+	(*Repair)(nil),                  // 15: recant.rollback.Repair
+	(*RepairRead)(nil),              // 16: recant.rollback.RepairRead
+	(*RepairReads)(nil),             // 17: recant.rollback.RepairReads
+	(*Reads)(nil),                   // 18: recant.rollback.Reads
+	(*Verdict)(nil),                 // 19: recant.rollback.Verdict
+	(*Extent)(nil),                  // 20: recant.rollback.Extent
+	(*Refs)(nil),                    // 21: recant.rollback.Refs
+	(*Range)(nil),                   // 22: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 23: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 24: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 25: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 26: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 27: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 28: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 29: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 30: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 31: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 32: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 33: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 34: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 35: recant.rollback.ConflictResponse
+	(*SharedKey)(nil),               // 36: recant.rollback.SharedKey
+	nil,                             // 37: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 38: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 39: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 40: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 41: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 42: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 43: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 44: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 45: recant.v1.Change
+	(*recantpb.Error)(nil),          // 46: recant.v1.Error
+	(*recantpb.Count)(nil),          // 47: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 48: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 49: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 50: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	39, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	40, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
-	35, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
-	1,  // 3: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 4: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
-	4,  // 5: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
-	1,  // 6: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
-	1,  // 7: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	40, // 8: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	41, // 9: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
-	0,  // 10: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
-	1,  // 11: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 12: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	17, // 13: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	42, // 14: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	14, // 15: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
-	18, // 16: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	17, // 17: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	42, // 18: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	14, // 19: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	18, // 20: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	42, // 21: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	15, // 22: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	43, // 23: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	43, // 24: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 25: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	34, // 26: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	44, // 27: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	4,  // 28: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	45, // 29: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	45, // 30: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	43, // 31: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 32: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 33: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	36, // 34: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	37, // 35: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	46, // 36: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 37: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	47, // 38: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	38, // 39: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	48, // 40: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 41: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	49, // 42: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	21, // 43: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 44: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
+	6,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
+	1,  // 4: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 5: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
+	4,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
+	1,  // 7: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
+	1,  // 8: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
+	41, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	42, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	0,  // 11: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
+	1,  // 12: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
+	18, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	43, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	15, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	19, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	18, // 18: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	43, // 19: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	15, // 20: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	19, // 21: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	43, // 22: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	16, // 23: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	44, // 24: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	44, // 25: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 26: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	35, // 27: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	45, // 28: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	4,  // 29: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	46, // 30: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	46, // 31: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	44, // 32: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 33: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 34: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	37, // 35: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	38, // 36: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	47, // 37: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 38: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	48, // 39: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	39, // 40: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	49, // 41: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 42: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	50, // 43: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	22, // 44: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 45: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -3118,7 +3185,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

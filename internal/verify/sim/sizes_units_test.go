@@ -111,23 +111,29 @@ func TestALargeUnitStaysSoAfterAnEdit(t *testing.T) {
 	})
 }
 
+// pauseAmidSplit returns a rollback that has reverted some keys of a large unit.
+func (s *scenario) pauseAmidSplit(keys []string) string {
+	s.machines[0].disk.SetSyncTime(50 * time.Millisecond)
+	req := undoOfRun("bad")
+	req.SplitLargeUnits = true
+	id := answer(s, api.CreateRollback, req).Id
+	for len(answer(s, api.Audit, &recantpb.AuditRequest{Rollback: id, Keys: keys[:1]}).Changes) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	paused := answer(s, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: pausing})
+	if int(paused.Counts.Reverted) >= len(keys) {
+		s.t.Fatalf("the pause came too late, at %v", paused.Counts)
+	}
+	return id
+}
+
 func TestALargeUnitIsStillSplitAfterAPause(t *testing.T) {
 	runScenario(t, forLargeRecords(1, 1, 1), func(s *scenario) {
 		s.indexFields("doc/", 1) // so that its reverts take several fragments
 		keys := keysUnder("doc/", 100)
 		s.chained("good", "total", keys, 2, padded(1, 1, 420_000))
 		s.chained("bad", "total", keys, 2, padded(1, 2, 420_000))
-		s.machines[0].disk.SetSyncTime(50 * time.Millisecond)
-		req := undoOfRun("bad")
-		req.SplitLargeUnits = true
-		id := answer(s, api.CreateRollback, req).Id
-		for len(answer(s, api.Audit, &recantpb.AuditRequest{Rollback: id, Keys: keys[:1]}).Changes) == 0 {
-			time.Sleep(time.Millisecond)
-		}
-		paused := answer(s, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: pausing})
-		if int(paused.Counts.Reverted) >= len(keys) {
-			t.Fatalf("the pause came too late, at %v", paused.Counts)
-		}
+		id := s.pauseAmidSplit(keys)
 		answer(s, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: resuming})
 		s.requireSizedAs(s.atItsEnd(id), len(keys)+1, len(keys)+1)
 	})
@@ -155,5 +161,22 @@ func TestFewRevertsOfLargeIndexedRecordsShareAFragment(t *testing.T) {
 		if len(moments) < 5 {
 			t.Errorf("22 MB of values were compared in %d goes", len(moments))
 		}
+	})
+}
+
+func TestAUnitIsStillSplitOnceItsIndexesAreDeleted(t *testing.T) {
+	slow.Test(t)
+	const fields = 64
+	runScenario(t, forLargeRecords(1, 1, 1), func(s *scenario) {
+		keys := keysUnder("doc/"+strings.Repeat("k", 1000), 350)
+		s.chained("good", "total", keys, 100, padded(fields, 1, 0))
+		s.chained("bad", "total", keys, 100, padded(fields, 2, 0))
+		s.indexFields("doc/", fields)
+		id := s.pauseAmidSplit(keys)
+		for i := range fields {
+			answer(s, api.DeleteIndex, &recantpb.DeleteIndexRequest{Name: fmt.Sprint("f", i)})
+		}
+		answer(s, api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: resuming})
+		s.requireSizedAs(s.atItsEnd(id), len(keys)+1, len(keys)+1)
 	})
 }

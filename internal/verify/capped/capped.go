@@ -17,6 +17,9 @@ var (
 	basePort = flag.Int("base-port", 0, "the first port of a capped cluster (default any free ones)")
 )
 
+// CacheFlag gives a node a cache that fits in the cap.
+const CacheFlag = "--cache=256MiB"
+
 // Program returns one that runs the given build of recant within the cap.
 func Program(t testing.TB, build string) string {
 	path := filepath.Join(t.TempDir(), "capped")
@@ -28,8 +31,8 @@ func Program(t testing.TB, build string) string {
 }
 
 // Up starts three nodes of a build. The test fails unless they all still run at its end.
-func Up(t testing.TB, build string, nodeArgs ...string) *local.Cluster {
-	c, err := local.Up(t.Context(), local.Options{Dir: t.TempDir(), Binary: Program(t, build), BasePort: *basePort, NodeArgs: append([]string{"--cache=256MiB"}, nodeArgs...)})
+func Up(t testing.TB, build string) *local.Cluster {
+	c, err := local.Up(t.Context(), local.Options{Dir: t.TempDir(), Binary: Program(t, build), BasePort: *basePort, NodeArgs: []string{CacheFlag}})
 	if err != nil {
 		t.Fatal(err)
 	}

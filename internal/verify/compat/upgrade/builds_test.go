@@ -70,9 +70,9 @@ type site struct {
 	t *testing.T
 }
 
-func up(t *testing.T, b build) site {
+func up(t *testing.T, b build, flags ...string) site {
 	s := site{&local.Cluster{Dir: t.TempDir()}, t}
-	s.run(b, "local", "up", "--base-port", strconv.Itoa(must(local.FreePorts(9))))
+	s.run(b, append([]string{"local", "up", "--base-port", strconv.Itoa(must(local.FreePorts(9)))}, flags...)...)
 	s.Cluster = must(local.Open(s.Dir))
 	t.Cleanup(func() {
 		for _, n := range s.Nodes {

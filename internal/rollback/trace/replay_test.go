@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
 
@@ -110,4 +111,30 @@ func TestReplaysBesideGroupsAtWorkGiveTheOraclesSpans(t *testing.T) {
 			t.Fatalf("seed %d: got\n%v, want\n%v", seed, got, want)
 		}
 	}
+}
+
+func TestASearchOutlastsItsDriver(t *testing.T) {
+	const hops, lostAt = 100, 80
+	w, rounds := chainWorld(hops, false), 0
+	w.length = 20_000_000
+	first, replace := context.WithCancel(t.Context())
+	defer replace()
+	w.intercept = func(g *group, req *pb.StepRequest) {
+		if g == w.groups[0] && req.GetDo() == pb.StepRequest_ROUND {
+			if rounds++; rounds == lostAt {
+				replace()
+			}
+		}
+	}
+	if err := w.driver(t).Advance(first, chainEnd, true, func() {}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first driver ended with %v", err)
+	}
+	if !slices.Equal(traced(t, w, chainEnd), swept(t, chainWorld(hops, false), chainEnd)) {
+		t.Error("the spans are not the oracle's")
+	}
+	var broken error
+	if rounds > hops+lostAt/2 {
+		broken = errors.New("the next driver repeated the search's rounds")
+	}
+	knownbug.Shows(t, "any-new-leader-loses-a-search", broken)
 }

@@ -44,3 +44,8 @@ Release 0.3.0 had no bound on any of these three. The failures are those on each
 | [12 MiB of a unit's values](bugs/undone-unit-blocks-history.md) | 1,000 replaced values of 1 MiB | Its page would have to be divided. Sent whole, 900 MB killed a node of 3 GiB |
 
 That shows that each needs a bound, and not that these are the highest possible. They leave about half of a message spare, so 0.3.0 could undo some units whole that now need `split_large_units`.
+
+## An undo under too many single calls
+
+`recant drill --profile desk --interface grpc --rate 8000 --duration 20s --records 100000` ran once on those four cores, with no cap. The cluster carried 1,141 of the 7,939 changes offered a second, and the median save took 2.1 s.
+The undo of 30,000 changes took 6.2 s, the drill finished, and every answer was right. So the [undo that did not end](runs-other-measures.md#single-calls) did not show at this size. Nothing was changed for it, and its cause is still unknown.

@@ -85,6 +85,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [transactions](transactions.md) | Several records in one fragment, and a commit time that hides the steps |
 | [transactions-across-groups](transactions-across-groups.md) | Two-phase commit whose record of a decision is history itself |
 | [undo-as-a-unit](undo-as-a-unit.md) | Reverting and settling a transaction whole, and many of them to one commit |
+| [capped-memory](capped-memory.md) | The bad day and the limits on nodes of 3 GiB, and why three limits were lowered |
 | [partitions](partitions.md) | How a prefix comes to be placed by its braced part, and what jobs gain |
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |

@@ -49,3 +49,8 @@ That shows that each needs a bound, and not that these are the highest possible.
 
 `recant drill --profile desk --interface grpc --rate 8000 --duration 20s --records 100000` ran once on those four cores, with no cap. The cluster carried 1,141 of the 7,939 changes offered a second, and the median save took 2.1 s.
 The undo of 30,000 changes took 6.2 s, the drill finished, and every answer was right. So the [undo that did not end](runs-other-measures.md#single-calls) did not show at this size. Nothing was changed for it, and its cause is still unknown.
+
+## An undo whose taint spreads
+
+`recant drill --profile long --records 700000 --history 700000 --bad-changes 50000 --spread 10 --rate 10000 --duration 20s` ran once there too. Its 550,000 keys took 7.3 s, no work was dropped, and every answer was right.
+That is a fortieth of [the undo that starved other work](bugs/last-reserves-get-nothing.md), and memory was not measured. So it does not show that one to be fixed.

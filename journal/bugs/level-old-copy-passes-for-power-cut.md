@@ -24,3 +24,5 @@
 - **Tests changed:** Seven simulations required service with no operator in those cases. They now require the wait, and a vouch or recovery with no gap. Two that need a contradiction now go back to snapshots of their machines, since machines that they had left give themselves away.
 - **Left:** Most disks going back with none known to be old, which is [the boundary](../fault-boundary.md).
 - **Test:** `TestNoMixOfDisksLosesAnEntryUnlessMostAreOldUnawares`, in internal/replication/restart, and `suspects_test.go` in internal/verify/sim.
+
+With these rules, two of the model's planted errors lost no entry in 5,000 seeds, as a second rule now stops each. Hidden losses are now planted in the directed runs, where one disk is old unawares. A census of one answer is planted together with a hidden least floor, and that is also planted by itself.

@@ -173,6 +173,8 @@ func (m *model) falsify(message *Message) {
 		poll.Doubtful = false
 	case hidePending:
 		poll.Pending, end.Pending = nil, nil
+	case censusOfFew, hideLeastFloor:
+		poll.Least = nil
 	case hideLosses:
 		poll.Lost, end.Lost = false, false
 	case keepTermWithAnyLog:

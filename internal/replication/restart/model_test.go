@@ -40,7 +40,8 @@ const (
 	countDoubtful      planted = "doubtful answers count towards a majority"
 	keepOldAcks        planted = "a leader keeps an older incarnation's acks"
 	keepTermWithAnyLog planted = "a replica keeps the term with any log"
-	censusOfFew        planted = "one answer ends a census"
+	censusOfFew        planted = "one answer ends a census, with no least floor to stop it"
+	hideLeastFloor     planted = "answers leave out what a voter held"
 	hideLosses         planted = "answers do not say that a disk is old"
 	awayInOneStep      planted = "a voter is set aside with no joint membership"
 	awayStillCounts    planted = "a voter that is away makes a majority with either other"
@@ -94,7 +95,8 @@ func TestTheModelNeedsEachRule(t *testing.T) {
 		{size: 5, planted: keepOldAcks},
 		{size: 3, planted: keepTermWithAnyLog},
 		{size: 3, planted: censusOfFew, strands: true},
-		{size: 3, planted: hideLosses, anyDiskIsLost: true},
+		{size: 3, planted: hideLosses, anyDiskIsLost: true, fewCannotTell: true},
+		{size: 3, planted: hideLeastFloor, anyDiskIsLost: true, fewCannotTell: true},
 		{size: 3, planted: awayInOneStep, away: true},
 		{size: 3, planted: awayStillCounts, away: true},
 		{size: 3, planted: pollOfOne, away: true},
@@ -102,8 +104,12 @@ func TestTheModelNeedsEachRule(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%s, of %d", s.planted, s.size), func(t *testing.T) {
 			t.Parallel()
+			run := runModel
+			if s.fewCannotTell { // a node that knows its own disk to be old waits, whatever it is told
+				run = runMix
+			}
 			for seed := range uint64(5000) {
-				if m := runModel(s, seed); m.violation != "" {
+				if m := run(s, seed); m.violation != "" {
 					t.Logf("seed %d: %s", seed, m.violation)
 					return
 				}

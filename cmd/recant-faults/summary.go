@@ -27,8 +27,8 @@ type summary struct {
 func (s *summary) addRound(o suite.Options, r *suite.Result, err error) {
 	fmt.Printf("seed %d, %d nodes, %d replicas: ", o.Seed, o.Nodes, o.Replicas)
 	if r != nil {
-		fmt.Printf("%d faults in %v, %d changes, %d rollbacks, worst stall of the suite %v: ",
-			suite.Total(r.Faults), r.Took.Round(time.Second), r.Changes, r.Rollbacks, r.WorstStall.Round(time.Millisecond))
+		fmt.Printf("%d faults in %v, %d changes, %d rollbacks, %d vouches, worst stall of the suite %v: ",
+			suite.Total(r.Faults), r.Took.Round(time.Second), r.Changes, r.Rollbacks, r.Vouches, r.WorstStall.Round(time.Millisecond))
 		if o.Archive {
 			fmt.Printf("%d segments evicted: ", r.Evicted)
 		}

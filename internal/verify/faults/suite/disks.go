@@ -70,11 +70,13 @@ func (e *episode) copyDisk(name string) error {
 }
 
 func (e *episode) putBackCopy(name string) error {
+	e.disks.lose(name)
 	data := e.path(name, "data")
 	return e.replaceData(name, func() error { return errors.Join(emptyFolder(data), os.CopyFS(data, os.DirFS(e.path(name, "old")))) })
 }
 
 func (e *episode) emptyDisk(victim string) error {
+	e.disks.lose(victim)
 	return e.replaceData(victim, func() error { return emptyFolder(e.path(victim, "data")) })
 }
 
@@ -83,7 +85,7 @@ func (e *episode) replaceData(victim string, change func() error) error {
 	err := errors.Join(e.kill(victim), change())
 	if e.IntN(2) == 0 {
 		e.logf("  and a reboot")
-		err = errors.Join(err, e.forgetMark(victim))
+		err = errors.Join(err, e.reboot(victim))
 	}
 	return errors.Join(err, e.start(victim))
 }
@@ -130,6 +132,8 @@ func (e *episode) spoil(path string) error {
 	e.logf("  %s, at %d of %d bytes in %s", how, at, used, path)
 	if strings.HasPrefix(path, e.path(e.unlucky, "data", "store")) {
 		e.damage.excused = e.rebuilds() + 1
+	} else {
+		e.disks.damagedLogs = append(e.disks.damagedLogs, e.unlucky)
 	}
 	patch := []byte{data[at] ^ 1<<e.IntN(8)}
 	switch how {

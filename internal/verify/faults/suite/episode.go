@@ -82,6 +82,7 @@ func (e *episode) start(name string) error {
 		return nil
 	}
 	delete(e.down, name)
+	e.disks.noteStart(name)
 	return e.Start(e.ctx, name, 0)
 }
 
@@ -192,7 +193,6 @@ func (e *episode) inject(f fault, victim, aim string) error {
 		e.logf("  %v", err)
 		return nil
 	}
-	e.disks.note(f)
 	e.result.Faults[f.name]++
 	e.result.Aims[aim]++
 	if err != nil {
@@ -222,6 +222,7 @@ func (e *episode) heal() error {
 		if !e.down[name] {
 			e.incidentf("%s stopped by itself", name)
 		}
+		e.disks.noteStart(name)
 		starting.Go(func() { errs[i] = e.Start(e.ctx, name, 0) })
 	}
 	starting.Wait()

@@ -139,7 +139,7 @@ func killing(count int, powerLoss bool) func(*episode, string) error {
 		}
 		for _, name := range victims {
 			if err = errors.Join(err, e.kill(name)); powerLoss {
-				err = errors.Join(err, e.forgetMark(name))
+				err = errors.Join(err, e.reboot(name))
 			}
 		}
 		return err
@@ -151,7 +151,7 @@ func (e *episode) killRepeatedly(victim string) error {
 	if e.lostForGood {
 		return errWouldWait
 	}
-	err := errors.Join(e.kill(victim), e.forgetMark(victim))
+	err := errors.Join(e.kill(victim), e.reboot(victim))
 	for range 2 {
 		var restart sync.WaitGroup
 		restart.Go(func() { _ = e.Start(e.ctx, victim, 0) }) // it fails if the node is killed in time

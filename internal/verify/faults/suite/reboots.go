@@ -23,13 +23,14 @@ func (e *episode) temptOldMachine(victim string) error {
 	data, left := e.path(victim, "data"), e.path(victim, "left")
 	defer os.RemoveAll(left)
 	mark, err := os.ReadFile(e.markPath(victim))
-	if err := errors.Join(err, os.CopyFS(left, os.DirFS(data)), e.forgetMark(victim), e.start(victim)); err != nil {
+	if err := errors.Join(err, os.CopyFS(left, os.DirFS(data)), e.reboot(victim), e.start(victim)); err != nil {
 		return err
 	}
 	if _, err := e.recover(false); err != nil {
 		return err
 	}
 	return e.tempt(victim, func() error {
+		e.disks.lose(victim)
 		err := errors.Join(emptyFolder(data), os.CopyFS(data, os.DirFS(left)), os.WriteFile(e.markPath(victim), mark, 0o600))
 		return errors.Join(err, e.start(victim))
 	})
@@ -39,7 +40,7 @@ func (e *episode) temptOldMachine(victim string) error {
 func (e *episode) cutPowerAndVouch(string) error {
 	var err error
 	for _, name := range e.names {
-		err = errors.Join(err, e.kill(name), e.forgetMark(name))
+		err = errors.Join(err, e.kill(name), e.reboot(name))
 	}
 	survivors := e.others(e.unlucky)
 	for _, name := range survivors {
@@ -68,7 +69,7 @@ func (e *episode) cutPowerAndVouch(string) error {
 func (e *episode) rebootInTurn(string) error {
 	err := e.kill(e.unlucky)
 	for _, name := range e.victims(e.unlucky, 3)[1:] {
-		if err = errors.Join(err, e.kill(name), e.forgetMark(name), e.start(name)); err != nil {
+		if err = errors.Join(err, e.kill(name), e.reboot(name), e.start(name)); err != nil {
 			return err
 		}
 		err = e.awaitStatus(name+"'s return", name, func(s *pb.StatusResponse) bool {

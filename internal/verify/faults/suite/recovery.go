@@ -74,6 +74,7 @@ func (r *round) awaitEntries(via string, count uint64) error {
 // recoverWithGap starts the lost nodes with empty disks, and follows the runbook.
 func (r *round) recoverWithGap(ctx context.Context) (_ workload.Successor, err error) {
 	for _, name := range r.others(r.survivor) {
+		r.disks.noteStart(name)
 		if err := r.Start(ctx, name, 0); err != nil {
 			return workload.Successor{}, err
 		}

@@ -136,6 +136,7 @@ func (r *round) restore(ctx context.Context) (none workload.Successor, _ error) 
 		return none, err
 	}
 	r.restored, r.damage = true, hiddenDamage{}
+	r.disks = suspectDisks{}
 	if r.rig, err = newRig(ctx, r.options, options); err != nil {
 		return none, err
 	}

@@ -85,6 +85,8 @@ type Result struct {
 	Report    *check.Report
 	Changes   int
 	Rollbacks int
+	// Vouches counts those that the cluster needed after a lost disk had met reboots.
+	Vouches int
 	// Evicted counts the segments that were missing from the nodes' disks at the end, in a round with Archive.
 	Evicted int
 	// Groups is how many there were at the end.
@@ -274,17 +276,17 @@ func Total(counts map[string]int) (total int) {
 // recover waits until the cluster is whole.
 func (r *round) recover(preferredLeaders bool) (*pb.StatusResponse, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, Patience)
-	defer cancel()
+	var operator sync.WaitGroup
 	if r.disks.mayNeedVouch() {
-		var operator sync.WaitGroup
 		operator.Go(func() { r.vouchIfAsked(ctx) })
-		defer func() { cancel(); operator.Wait() }()
 	}
-	r.disks.lost, r.disks.rebooted = false, false
 	status, err := r.awaitWhole(ctx, preferredLeaders)
+	cancel()
+	operator.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("the healed cluster did not recover: %w", err)
 	}
+	r.disks.noteWhole()
 	r.logf("whole")
 	return status, nil
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -56,6 +55,5 @@ func TestRebootsAsAnEmptyDiskGetsItsVoteBackWaitForAVouch(t *testing.T) {
 		<-reseated
 		rebootTogether(rest...)
 		s.vouchBesideALostDisk(rest[0])
-		s.requireServiceWithin(10*time.Second, rest[0])
 	})
 }

@@ -25,7 +25,7 @@ func TestARebootBesideAnEmptyDiskAndALaggardWaitsForAVouch(t *testing.T) {
 	})
 }
 
-// vouchBesideALostDisk requires a wait, and ends it as the status says. A vouch is refused if it would leave a gap.
+// vouchBesideALostDisk requires a wait, and ends it as the status says, in the time that is promised. A vouch is refused if it would leave a gap.
 func (s *scenario) vouchBesideALostDisk(via *machine) {
 	s.t.Helper()
 	s.await(func() error {
@@ -35,9 +35,11 @@ func (s *scenario) vouchBesideALostDisk(via *machine) {
 		return nil
 	})
 	time.Sleep(10 * time.Second) // in which the wait must not end by itself
+	deadline := time.Now().Add(10 * time.Second)
 	if reply := mustCall(via, api.Vouch, &recantpb.VouchRequest{All: true, Reason: "the same disks"}); len(reply.Nodes) == 0 {
 		s.t.Error("no node was waiting")
 	}
+	s.requireServiceWithin(time.Until(deadline), via)
 }
 
 func TestAPowerCutThatEmptiesOneDiskWaitsForAVouch(t *testing.T) {

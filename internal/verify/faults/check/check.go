@@ -143,6 +143,9 @@ func (c *checker) holds(ok bool) bool {
 	return ok
 }
 
+// passes is holds for a case that is vague if the checker lacks the facts to judge all of it. Such a case can fail, but a pass does not count.
+func (c *checker) passes(ok, vague bool) bool { return ok && vague || c.holds(ok) }
+
 func (c *checker) failf(format string, args ...any) {
 	if c.result.Violations++; c.result.Violations <= maxExamples {
 		c.result.Examples = append(c.result.Examples, fmt.Sprintf(format, args...))

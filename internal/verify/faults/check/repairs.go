@@ -79,7 +79,7 @@ func (c *checker) checkRepair(u *undo, w *history.Write) {
 		rightOp := !slices.ContainsFunc(made, func(e *entry) bool {
 			return u.isOwnResolve(e) && !r.maySettle || !u.isOwnResolve(e) && r.mustSettle
 		})
-		if !c.holds(rightOp && (r.vague || r.badSource == "" && (r.leftOut == "" || reviewed.leftOut == ""))) {
+		if !c.passes(rightOp && (r.vague || r.badSource == "" && (r.leftOut == "" || reviewed.leftOut == "")), r.vague) {
 			c.failf("the repair %s of rollback %s met %+v, and made %v", w.Request.Reason, u.id, r, made)
 		}
 	}
@@ -87,7 +87,7 @@ func (c *checker) checkRepair(u *undo, w *history.Write) {
 		if a.Err.GetCode() != pb.Code_CODE_INVALID {
 			continue
 		}
-		if !c.holds(reviewed.vague || reviewed.badSource+reviewed.leftOut != "" || c.changedAfter(reviewed.around, w.Reviewed)) {
+		if !reviewed.vague && !c.holds(reviewed.badSource+reviewed.leftOut != "" || c.changedAfter(reviewed.around, w.Reviewed)) {
 			c.failf("the repair %s of rollback %s met %+v, and got %v (%v)", w.Request.Reason, u.id, reviewed, a.Err, a.Call)
 		}
 	}

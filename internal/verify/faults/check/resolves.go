@@ -326,7 +326,7 @@ func (c *checker) checkFates(u *undo, job *history.Resolution, last *pb.Resoluti
 		case !resolved[key]:
 			right = !passes || !s.mustBeOpen || last.State != complete
 		}
-		if !c.holds(right) {
+		if !c.passes(right, set.vague) {
 			c.failf("the resolution {%v} left %s resolved: %t, skipped: %v; the conflict was %v, open: %t", last, key, resolved[key], skip, s.kind, s.mayBeOpen)
 		}
 	}

@@ -191,6 +191,9 @@ func transactionSpoilers() []spoiler {
 			w.Attempts = slices.Insert(w.Attempts, 0, history.Attempt{Call: w.Attempts[0].Call, Err: &pb.Error{Code: pb.Code_CODE_EXISTS, Key: "q"}})
 		}},
 		{"faithful-records", "a check that is not declared", func(s *scene) { _, q := s.transfer(); q.Reads = nil }},
+		{"faithful-records", "a plain write with a txn", func(s *scene) { join(s.put("p", "ann", nil)) }},
+		{"faithful-records", "a plain write whose reply has a txn", func(s *scene) { s.writes[s.put("p", "ann", nil)].Attempts[0].Txn = "t" }},
+		{"faithful-records", "a repair that forgets a read", func(s *scene) { s.repair(s.put("y", "ann", s.y, ref(s.w)))[0].Reads = []*pb.Ref{ref(s.y)} }},
 		{"reads-agree", "half a transaction in a get", func(s *scene) { p, _ := s.transfer(); s.get(row(p), history.Row{Key: "q"}) }},
 		{"past-never-changes", "half a transaction between its versions", func(s *scene) { p, _ := s.transfer(); s.get(history.Row{Key: "q"}).AsOf = p.Version }},
 		{"exact-snapshots", "half a transaction in a scan", func(s *scene) {
@@ -218,6 +221,10 @@ func transactionSpoilers() []spoiler {
 		{"honest-repairs", "one that leaves out a linked key", func(s *scene) { s.undoEditedFees(linked); s.repair(s.put("p", "ann", s.head("p"))) }},
 		{"honest-repairs", "a resolve where no conflict is", func(s *scene) { s.repair(s.put("w", "ann", s.w)) }},
 		{"honest-repairs", "one that settles nothing", func(s *scene) { c := s.repair(s.put("y", "ann", s.y))[0]; c.Op, c.Rollback = pb.Op_OP_PUT, "" }},
+		{"honest-repairs", "one whose other write stays an edit", func(s *scene) {
+			c := s.repair(s.transact("ann", []string{"y", "p"})...)[1]
+			c.Op, c.Rollback = pb.Op_OP_PUT, ""
+		}},
 		{"honest-repairs", "a sound one that is refused", func(s *scene) { s.refuse(pb.Code_CODE_INVALID, "", s.repair(s.put("y", "ann", s.y))...) }},
 		{"exact-conflicts", "a repair that hides a bad value", func(s *scene) {
 			s.repair(s.put("y", "ann", s.y, ref(s.zEdit)))

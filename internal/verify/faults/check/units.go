@@ -147,15 +147,17 @@ func (l *ledger) changedAfter(keys []string, asOf uint64) bool {
 func (c *checker) settledTogether() {
 	for _, u := range c.undos {
 		for _, r := range u.resolves() {
-			if !r.leads {
+			if !r.leads || !u.inTransactions(r.Key) {
 				continue
 			}
-			written := keysOf(r.members)
+			written, vague := keysOf(r.members), false
 			fits := func(asOf uint64) bool {
 				set := u.linkedTo(r.Key, r.others, asOf)
-				return set.vague || !set.torn && slices.Equal(set.keys, written)
+				vague = set.vague
+				return vague || !set.torn && slices.Equal(set.keys, written)
 			}
-			if u.inTransactions(r.Key) && !c.holds(r.alone && len(written) == 1 || !r.alone && (fits(r.commit-1) || fits(r.reviewed))) {
+			right := r.alone && len(written) == 1 || !r.alone && (fits(r.commit-1) || fits(r.reviewed))
+			if !c.passes(right, vague) {
 				c.failf("%v of rollback %s (%s, alone: %t) settled %v at %v, and the set is %+v",
 					r.others, u.id, r.Reason, r.alone, written, version(r.commit), u.linkedTo(r.Key, r.others, r.commit-1))
 			}

@@ -100,6 +100,10 @@ func (c *checker) compareWithRequest(e *entry) string {
 	if e.Key != req.Key || !rightOp || e.Actor != req.Actor || e.Run != req.Run || e.Via == "" {
 		return fmt.Sprintf("it is recorded as {%v}, and was sent as {%v}", e.Change, req)
 	}
+	// A change's txn sets its commit time and its unit, on which the other checks rely.
+	if e.write.Txn == nil && (e.Txn != "" || slices.ContainsFunc(e.write.Attempts, func(a history.Attempt) bool { return a.Txn != "" })) {
+		return fmt.Sprintf("it was sent in no transaction, has the txn %q, and got %v", e.Txn, e.write.Attempts)
+	}
 	reads, scans := c.declared(e.write, e.commit)
 	// A gap may have taken the versions on which the rest of a transaction was built.
 	if (!subset(reads, e.Reads) || !subset(e.Reads, reads)) && !c.meetsGap(e.write.Txn, e.commit) {

@@ -39,7 +39,11 @@ func (c *caller) repair(ctx context.Context, id string, conflicts []*pb.Conflict
 		}
 	}
 	written := len(keys)
-	if other := pick(c, []string{c.sharedKey(), pick(c, conflicts).Key}); c.chance(40) && !slices.Contains(keys, other) {
+	if c.Mix.WideRepairs {
+		own := c.newWrite(pb.Op_OP_PUT, c.key("aside", c.IntN(1<<30)), c.actor("mender", 0), 16)
+		c.writeAll(ctx, []*history.Write{{Request: own}}, true)
+		keys, written = append(keys, own.Key), written+c.IntN(2)
+	} else if other := pick(c, []string{c.sharedKey(), pick(c, conflicts).Key}); c.chance(40) && !slices.Contains(keys, other) {
 		keys, written = append(keys, other), written+c.IntN(2)
 	}
 	seen := c.read(ctx, &pb.ReadRequest{Keys: keys})

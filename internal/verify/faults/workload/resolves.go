@@ -60,7 +60,7 @@ func (c *caller) resolve(ctx context.Context, rb *history.Rollback, id, key stri
 	if r.Request.Action == set {
 		r.Request.Value = made.Value
 	}
-	if c.Mix.Tellers > 0 {
+	if c.Mix.linksConflicts() {
 		if r.Request.AsOf, r.Request.Alone = asOf, c.chance(10); r.Request.Action == set && !r.Request.Alone {
 			r.Request.Others = pick(c, []pb.ResolveAction{keep, restore, merge})
 		}
@@ -75,9 +75,11 @@ func (c *caller) resolve(ctx context.Context, rb *history.Rollback, id, key stri
 	c.note(func(*history.History) { rb.Resolves = append(rb.Resolves, r) })
 }
 
+func (m Mix) linksConflicts() bool { return m.Tellers > 0 || m.Repairs }
+
 // review reads a key. Where conflicts may be linked, it also says as of when.
 func (c *caller) review(ctx context.Context, key string) (_ []*pb.Record, asOf uint64) {
-	if c.Mix.Tellers == 0 {
+	if !c.Mix.linksConflicts() {
 		return c.get(ctx, []string{key}, 0), 0
 	}
 	seen := c.read(ctx, &pb.ReadRequest{Keys: []string{key}})

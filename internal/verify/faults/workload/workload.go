@@ -111,6 +111,8 @@ type Mix struct {
 	SeekerPause time.Duration
 	// Repairs has stories also settle conflicts by writes with `resolves`. It needs Resolves.
 	Repairs bool
+	// WideRepairs has every repair also write, check or read a sound record that nobody else changes. Without it, few such commit.
+	WideRepairs bool
 	// ProbeEvery is how often every group is written to, to time a failover. Zero means never.
 	ProbeEvery time.Duration
 }

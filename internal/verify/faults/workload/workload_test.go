@@ -3,6 +3,7 @@ package workload_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,15 +14,42 @@ import (
 )
 
 func TestASoundClusterKeepsItsPromises(t *testing.T) {
-	cluster := nodetest.Start(t, 3)
+	cfg := workload.Config{Mix: workload.Light(), Faults: func(context.Context) []history.Window {
+		time.Sleep(4 * time.Second)
+		return nil
+	}}
+	cfg.Mix.Resolves = true
+	run(t, cfg, "durable-writes", "linearizable-keys", "exact-snapshots", "complete-audits", "rollback-outcomes", "reads-agree", "operators-calls-once")
+}
+
+func TestRepairsThatTakeInOtherRecordsKeepThePromises(t *testing.T) {
+	const stories = 5
+	var mu sync.Mutex
+	settled := map[string]bool{}
+	going, enough := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer enough()
 	cfg := workload.Config{
-		Token: cluster.Token, Seed: 1, Mix: workload.Light(), Patience: time.Minute, ClockTolerance: 20 * time.Millisecond,
-		Faults: func(context.Context) []history.Window {
-			time.Sleep(4 * time.Second)
-			return nil
+		Mix:    workload.Light(),
+		Faults: func(context.Context) []history.Window { <-going.Done(); return nil },
+		OnStep: func(step workload.Step) {
+			mu.Lock()
+			defer mu.Unlock()
+			if step.Name == workload.StepResolve {
+				settled[step.Rollback] = true
+			}
+			if len(settled) > stories {
+				enough()
+			}
 		},
 	}
-	cfg.Mix.Resolves = true
+	cfg.Mix.Resolves, cfg.Mix.Repairs, cfg.Mix.WideRepairs = true, true, true
+	run(t, cfg, "honest-repairs")
+}
+
+// run plays a workload on a sound cluster, and requires a case of some promises.
+func run(t *testing.T, cfg workload.Config, needed ...string) {
+	cluster := nodetest.Start(t, 3)
+	cfg.Token, cfg.Seed, cfg.Patience, cfg.ClockTolerance = cluster.Token, 1, time.Minute, 20*time.Millisecond
 	for _, n := range cluster.Layout.Nodes {
 		cfg.Nodes = append(cfg.Nodes, workload.Node{Name: n.Name, HTTP: n.URL(), GRPC: n.GRPC})
 	}
@@ -33,7 +61,6 @@ func TestASoundClusterKeepsItsPromises(t *testing.T) {
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}
-	needed := []string{"durable-writes", "linearizable-keys", "exact-snapshots", "complete-audits", "rollback-outcomes", "reads-agree", "operators-calls-once"}
 	for _, r := range report.Results {
 		if r.Checked == 0 && slices.Contains(needed, r.Promise) {
 			t.Errorf("the run had no case of %s", r.Promise)

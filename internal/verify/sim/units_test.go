@@ -232,6 +232,29 @@ func TestAnUndoOfUnitsStopsWholeAtAnyMoment(t *testing.T) {
 	}
 }
 
+// Each disk in turn slows down just as the pause is sent, so that reverts which have passed the fence end late.
+func TestAPauseWaitsForRevertsThatHoldLocks(t *testing.T) {
+	slow.Test(t)
+	for i := range 8 {
+		runScenario(t, withGroups(oneGroup(1), 4, 4), func(s *scenario) {
+			f := s.openFirm(30)
+			defer f.client.Close()
+			f.interruptUndo()
+			time.Sleep(time.Duration(i/4) * 80 * time.Millisecond)
+			s.machines[i%4].disk.SetSyncTime(150 * time.Millisecond)
+			paused, err := f.client.ControlRollback(s.t.Context(), f.undos[0], pausing)
+			s.must(err)
+			for _, m := range s.machines {
+				m.disk.SetSyncTime(time.Millisecond)
+			}
+			time.Sleep(time.Second)
+			if later := answer(s, api.GetRollback, &recantpb.GetRollbackRequest{Id: paused.Id}); later.Counts.Reverted != paused.Counts.Reverted {
+				s.t.Errorf("it was %v with %d reverts, and then had %d", paused.State, paused.Counts.Reverted, later.Counts.Reverted)
+			}
+		})
+	}
+}
+
 func TestAnUndoOfUnitsGoesOnInARestoredCluster(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(1), 1, 2), func(s *scenario) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/verify/faults/check"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
@@ -23,6 +24,7 @@ func TestASoundClusterKeepsItsPromises(t *testing.T) {
 }
 
 func TestRepairsThatTakeInOtherRecordsKeepThePromises(t *testing.T) {
+	slow.Test(t)
 	const stories = 5
 	var mu sync.Mutex
 	settled := map[string]bool{}

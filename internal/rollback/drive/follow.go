@@ -24,6 +24,10 @@ const (
 	// A catching up that takes over longestTurn joins a queue of its own, so that it holds back no short ones.
 	longestTurn = 5 * time.Second
 	longAtOnce  = 2
+	// A small rollback that is under nearBehind from the present spends its turn on round trips, so nearAtOnce of those share one.
+	// A new driver has one for each rollback that ended lately.
+	nearBehind = time.Minute
+	nearAtOnce = 16
 )
 
 // followCancelled is follow for a rollback that was started and cancelled. Every group has stopped deciding.
@@ -87,14 +91,18 @@ func followTo(ctx context.Context, t *tracer.Trace, upTo hlc.Timestamp) (rest ti
 
 // catchUp is followTo for a rollback that has to read history by itself. Those take turns.
 func (s *driver) catchUp(ctx context.Context, t *tracer.Trace, upTo hlc.Timestamp) (rest time.Duration, err error) {
-	if err := s.shortTurn.Acquire(ctx, 1); err != nil {
+	share := int64(nearAtOnce)
+	if seen := t.Progress(); seen.Targets+seen.Derived < largeDamage && seen.Through.Add(nearBehind) > upTo {
+		share = 1
+	}
+	if err := s.shortTurn.Acquire(ctx, share); err != nil {
 		return 0, err
 	}
 	brief, cancel := context.WithTimeout(ctx, longestTurn)
 	defer cancel()
 	// The present has moved on during the wait. To stop short of it would be to queue again.
 	rest, err = followTo(brief, t, max(upTo, t.LastWindowEnd()))
-	if s.shortTurn.Release(1); err == nil || brief.Err() == nil {
+	if s.shortTurn.Release(share); err == nil || brief.Err() == nil {
 		return rest, err
 	}
 	if err := s.longTurns.Acquire(ctx, 1); err != nil {

@@ -5,4 +5,4 @@
 - **Cause:** The rule for old repairs looked at reads alone, and a scan was always excused for the repair's own key.
 - **Fix:** The rule holds for scans and lookups too.
 - **Cost:** None.
-- **Test:** `TestRepairsThatHidBadValuesComeToLight`, with the key `draft`.
+- **Test:** `TestRepairsThatHidBadValuesComeToLight`, with the keys `draft` and `pair/2`.

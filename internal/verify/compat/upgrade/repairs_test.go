@@ -47,6 +47,11 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	drafted := heads["draft"]
 	write(reading("rate"), "draft")
 	write(client.Transaction{Scans: []client.ScanRange{{Prefix: "draft", AsOf: drafted.Version}}}, "draft")
+	write(reading("rate"), "pair/1") // which the scan meets first, and its repair puts right
+	write(reading("read"), "pair/2")
+	paired := heads["pair/2"]
+	write(reading("rate"), "pair/2")
+	write(client.Transaction{Scans: []client.ScanRange{{Prefix: "pair/", AsOf: paired.Version}}}, "pair/1", "pair/2")
 	write(scanning("scan/", "", ""), "scan/1")
 	write(scanning("lookup/", "n", "9"), "lookup/1")
 	write(scanning("sound/", "n", "9"), "sound/1", "sound/2", "receipt")
@@ -67,7 +72,7 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	restartAll(3)
 	s.run(next, "cluster", "finalize")
 
-	hidden := []string{"bill", "copy", "draft", "invoice", "lookup/1", "member", "payment", "read", "scan/1"}
+	hidden := []string{"bill", "copy", "draft", "invoice", "lookup/1", "member", "pair/1", "pair/2", "payment", "read", "scan/1"}
 	want := func(keys []string) {
 		s.eventually("the open conflicts are marked", func() bool {
 			for key := range heads {

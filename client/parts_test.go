@@ -2,12 +2,11 @@ package client_test
 
 import (
 	"cmp"
-	"errors"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestANodeRefusesAPutThatDeclaresOnlyAPart(t *testing.T) {
@@ -65,10 +64,15 @@ func TestANodeRefusesAPutThatDeclaresOnlyAQuerysPart(t *testing.T) {
 	page, err := c.QueryPage(ctx, client.Query{Index: "by-a", Equals: 1, Fields: []string{"a"}})
 	wantCode(t, err, 0)
 	part := page.Records[0]
-	_, err = c.Put(ctx, client.Write{Key: part.Key, Value: part.Value, IfVersion: part.Version, ReadSets: []client.ReadSet{page.ReadSet()}})
-	var erased error
-	if err == nil {
-		erased = errors.New("the put erased a field")
+	reply, err := c.Service().Query(ctx, &recantpb.QueryRequest{Index: "by-a", Equals: []byte("1"), Fields: []string{"a"}})
+	wantCode(t, err, 0)
+	for _, set := range []client.ReadSet{page.ReadSet(), client.ReadSet(reply.ReadSet)} {
+		whole, err := c.Get(ctx, part.Key)
+		wantCode(t, err, 0)
+		w := client.Write{Key: part.Key, Value: part.Value, IfVersion: whole.Version, ReadSets: []client.ReadSet{set}}
+		wantCode(t, saveError(c.Put(ctx, w)), client.CodeInvalid)
+		wantCode(t, saveError(c.Put(ctx, client.Write{Key: "other", Value: part.Value, IfVersion: mustPut(t, c, "other", "1"), ReadSets: w.ReadSets})), 0)
+		w.Value, w.ReadSets = whole.Value, append(w.ReadSets, client.ReadSetOf(whole))
+		wantCode(t, saveError(c.Put(ctx, w)), 0)
 	}
-	knownbug.Shows(t, "put-of-partial-read-erases-fields", erased)
 }

@@ -28,7 +28,7 @@ func (s Snapshot) ReadSet() ReadSet {
 	if s.Range == nil {
 		return ReadSetOf(s.Records...)
 	}
-	inPart := s.Range.Field == "" && slices.ContainsFunc(s.Records, func(r Record) bool { return r.Partial })
+	inPart := slices.ContainsFunc(s.Records, func(r Record) bool { return r.Partial })
 	return ReadSet(readset.OfPage(s.Range.proto(), inPart))
 }
 

@@ -3,6 +3,7 @@ package readset
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -64,12 +65,16 @@ func (e extents) note(set Set) {
 			raise(ref.GetKey(), ref.GetKey(), extent{ref.GetVersion(), ref.GetVersion()})
 		}
 	}
-	if set.Scan == nil || set.Scan.Field != "" { // a lookup does not say which records it showed
+	if set.Scan == nil {
 		return
 	}
 	scan := change.ScanOf(set.Scan)
 	for key := range e {
-		if scan.Place(key) == 0 {
+		if set.Scan.Field != "" { // a lookup may have shown any record under its prefix, or none
+			if strings.HasPrefix(key, scan.Prefix) {
+				raise(key, scan.Prefix, extent{part: 1})
+			}
+		} else if scan.Place(key) == 0 {
 			raise(key, scan.Prefix, extent{1, math.MaxUint64})
 		}
 	}

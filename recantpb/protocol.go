@@ -29,3 +29,45 @@ func GrantsOfAllKeys(req any) (grants int) {
 	}
 	return grants
 }
+
+// AnyHeader must name a request's ListsLeftOut, with commas between. An empty list looks like none, and must not match everything.
+const AnyHeader = "recant-any"
+
+// ListsLeftOut names the lists that would narrow a request, and that it lacks.
+func ListsLeftOut(req any) (names []string) {
+	note := func(name string, list []string) {
+		if len(list) == 0 {
+			names = append(names, name)
+		}
+	}
+	switch r := req.(type) {
+	case interface{ GetAudit() *AuditRequest }:
+		return ListsLeftOut(r.GetAudit())
+	case interface{ GetFilter() *ConflictFilter }:
+		return ListsLeftOut(r.GetFilter())
+	case *CreateRollbackRequest:
+		if s := r.GetSelect(); len(s.GetChanges()) == 0 && s.GetRollback() == "" {
+			note("actors", s.GetActors())
+			note("keys", s.GetKeys())
+		}
+	case *AuditRequest:
+		note("actors", r.GetActors())
+		note("keys", r.GetKeys())
+	case *ExportRequest:
+		note("actors", r.GetActors())
+		note("keys", r.GetKeys())
+	case *ListConflictsRequest:
+		return ListsLeftOut(&ConflictFilter{Actors: r.GetActors(), Fields: r.GetFields()})
+	case *ConflictFilter:
+		note("actors", r.GetActors())
+		note("fields", r.GetFields())
+	case *SetProviderRequest:
+		if p := r.GetProvider(); p != nil {
+			note("clients", p.Clients)
+			if p.SubjectClaim == "email" {
+				note("email_domains", p.EmailDomains)
+			}
+		}
+	}
+	return names
+}

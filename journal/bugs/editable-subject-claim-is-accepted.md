@@ -6,4 +6,4 @@
 - **Fix:** First settings are refused if their claim is one of a standard profile's names, or `phone_number`.
 - **Left:** A cluster that has such a claim keeps it, and must make it read-only at the provider. The cluster cannot know who may edit a provider's own claims. A new claim under a new prefix was not built: nothing leads from a suspended name to the new one.
 - **Cost:** A provider whose administrators assign `preferred_username` must copy it to another claim.
-- **Test:** `service.TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`.
+- **Test:** `service.TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`. `TestAnEditableSubjectClaimCanBeCorrected` is expected to fail.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 // countedLine fails every request, and counts them by path.
@@ -68,4 +70,21 @@ func TestAShortTokenDoesNotLastForAsLongAsTheTimeIsSetBack(t *testing.T) {
 	clock.skip(-23 * time.Hour)
 	wantCode(t, s, "an hour's token", short, unauthenticated)
 	wantCode(t, s, "a month's", long, accepted)
+}
+
+func TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack(t *testing.T) {
+	var clock movableClock
+	s := NewSigner(testKey(1), "c1", clock.now)
+	token, _, err := s.Issue(Grant{Subject: "job", Roles: AllRoles, TTL: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	clock.skip(2 * time.Hour)
+	wantCode(t, s, "after its hour", token, unauthenticated)
+	clock.skip(-90 * time.Minute)
+	var revived error
+	if _, err := s.Verify(token); err == nil {
+		revived = errors.New("the token works again")
+	}
+	knownbug.Shows(t, "setback-lengthens-tokens", revived)
 }

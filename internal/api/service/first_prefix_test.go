@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -60,4 +61,11 @@ func TestAFirstSubjectClaimMustNotBeOneThatUsersEdit(t *testing.T) {
 	wantRename(t, nil, editable, "could then act under another's name")
 	wantRename(t, editable, editable, "")
 	wantRename(t, nil, &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "employee"}, "")
+}
+
+func TestAnEditableSubjectClaimCanBeCorrected(t *testing.T) {
+	s := &Service{deps: Deps{Rollbacks: suspendedActors{}}}
+	policy := &auth.Policy{Provider: &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "preferred_username"}}
+	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, policy, auth.Naming{Claim: "sub", Prefix: "sso:"})
+	knownbug.Shows(t, "editable-subject-claim-is-accepted", err)
 }

@@ -15,7 +15,8 @@ import (
 // A provider's settings from release 0.1.0 may have no prefix. A user who is named like a subject of the cluster's own
 // tokens then changes nothing, as history could not tell the two apart.
 
-// A node looks for new subjects this often while such users call. Once it has read them all, a look takes no longer either.
+// A look at the subjects is good for this long from its start, and a new token is held back for as long. So no node that
+// takes such a user's change can lack the subject of a token that has been handed out.
 const issuedEvery = time.Second
 
 // issuedSubjects are those that the records of tokens have.
@@ -23,7 +24,7 @@ type issuedSubjects struct {
 	subjects sync.Map
 	// read is the last record's version.
 	read atomic.Uint64
-	// looked is when the last look began. It is nil until one has come to the end.
+	// looked is the start of the last look that came to its end, or nil.
 	looked atomic.Pointer[time.Time]
 }
 
@@ -31,7 +32,7 @@ func (s *Service) checkNamesake(ctx context.Context, c Caller, r rule) error {
 	if !r.changes || !c.claims.Unprefixed() {
 		return nil
 	}
-	err := s.learnSubjects(ctx)
+	err := s.learnSubjects(ctx, r)
 	if _, taken := s.issued.subjects.Load(c.claims.Subject); taken {
 		return forbiddenf("%q is also the subject of a token that the cluster has issued; an operator must give the provider a subject_prefix", c.claims.Subject)
 	}
@@ -41,14 +42,20 @@ func (s *Service) checkNamesake(ctx context.Context, c Caller, r rule) error {
 	return about("the provider has no subject_prefix, so its users' changes need the records of the cluster's own tokens", err)
 }
 
-// learnSubjects fails only if it has never succeeded. A subject that it then misses is newer than the user's own right to the name.
-func (s *Service) learnSubjects(ctx context.Context) error {
+// outwaitLooks comes between the record of a token and the reply that has it.
+func (s *Service) outwaitLooks() {
+	if s.deps.Signer.HasUnprefixedProvider() {
+		time.Sleep(issuedEvery + issuedEvery/10) // clocks differ in their rates
+	}
+}
+
+func (s *Service) learnSubjects(ctx context.Context, r rule) error {
 	known, began := &s.issued, time.Now()
 	last := known.looked.Load()
-	if last != nil {
-		if began.Sub(*last) < issuedEvery || !known.looked.CompareAndSwap(last, &began) {
-			return nil
-		}
+	if last != nil && began.Sub(*last) < issuedEvery {
+		return nil
+	}
+	if last != nil && r.mendsCluster() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, issuedEvery)
 		defer cancel()
@@ -60,9 +67,6 @@ func (s *Service) learnSubjects(ctx context.Context) error {
 		known.read.Store(change.Version)
 		return false, err
 	})
-	if last != nil {
-		return nil
-	}
 	if err == nil {
 		known.looked.Store(&began)
 	}

@@ -2,13 +2,11 @@ package service_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -44,12 +42,14 @@ func TestWithoutAPrefixAUserChangesNothingUnderANewJobsName(t *testing.T) {
 		return nil, nil
 	})
 	r.name("", "sub")
-	var passed error
-	for _, job := range []string{"billing", "pricing", "mailing"} { // the first makes the node look
-		tokens = append(tokens, &pb.Change{Key: auth.TokenKeyPrefix + job, Value: []byte(`{"subject":"` + job + `"}`)})
-		if _, err := r.Service.SetSuspension(t.Context(), r.caller(userOf(r.idp, job)), &pb.SetSuspensionRequest{Actor: "job", Suspended: true}); err == nil {
-			passed = fmt.Errorf("the user %s made a change", job)
-		}
+	change := func() pb.Code {
+		_, err := r.Service.SetSuspension(t.Context(), r.caller(userOf(r.idp, "billing")), &pb.SetSuspensionRequest{Actor: "job", Suspended: true})
+		return pb.CodeOf(err)
 	}
-	knownbug.Shows(t, "provider-user-takes-jobs-name", passed)
+	wantEqual(t, change(), ok) // it makes the node look
+	// The node that issues a token learns its subject as the others do.
+	tokens = []*pb.Change{{Key: auth.TokenKeyPrefix + "1", Value: []byte(`{"subject":"billing"}`)}}
+	_, err := r.Service.IssueToken(t.Context(), r.caller(userOf(r.idp, "ann")), &pb.IssueTokenRequest{Subject: "billing", Roles: []string{"writer"}})
+	wantEqual(t, pb.CodeOf(err), ok)
+	wantEqual(t, change(), pb.Code_CODE_FORBIDDEN)
 }

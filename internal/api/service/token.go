@@ -41,7 +41,7 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 		if err != nil {
 			return nil, about("no token was issued, because it could not be recorded", err)
 		}
-		s.issued.subjects.Store(grant.Subject, true)
+		s.outwaitLooks()
 		if first != nil {
 			if token, claims, err = s.issueAgain(grant, first); err != nil {
 				return nil, err

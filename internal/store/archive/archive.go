@@ -145,14 +145,18 @@ func (a *Archive) Present(ctx context.Context, job Job) (Present, error) {
 	}
 	job.Pause()
 	p := Present{settings.Marker, a, settings.Locations[0]}
-	err := p.findMarker(ctx)
+	if err := p.findMarker(ctx); err != nil {
+		return Present{}, p.absent(err)
+	}
+	return p, nil
+}
+
+// absent explains a failure of findMarker.
+func (p Present) absent(err error) error {
 	if errors.Is(err, ErrBad) {
 		err = fmt.Errorf("what this node finds there is not the one that was set, as it lacks %s; share that one, or set the archive again", markers+p.Marker)
 	}
-	if err != nil {
-		return Present{}, failure(p.location, Bundle{}, err)
-	}
-	return p, nil
+	return failure(p.location, Bundle{}, err)
 }
 
 func (p Present) findMarker(ctx context.Context) error {

@@ -20,8 +20,11 @@ const derivedPieceBytes, derivedAheadBytes = 16 << 20, 1 << 20
 func (p Present) PutDerived(ctx context.Context, job Job, file io.Reader) (ticket []byte, _ error) {
 	for {
 		piece, err := io.ReadAll(io.LimitReader(file, derivedPieceBytes))
-		if err != nil || len(piece) == 0 {
-			return ticket, err
+		if err != nil {
+			return nil, err
+		}
+		if len(piece) == 0 {
+			break
 		}
 		b, object, err := Pack(column.Entry{Segment: column.Segment{Size: int64(len(piece))}}, piece, job.Step)
 		if err != nil {
@@ -36,6 +39,11 @@ func (p Present) PutDerived(ctx context.Context, job Job, file io.Reader) (ticke
 		}
 		ticket = append(append(binary.AppendUvarint(ticket, uint64(b.Size)), b.Hash[:]...), b.TableHash[:]...)
 	}
+	job.Pause()
+	if err := p.findMarker(ctx); err != nil { // a mount may have gone since the first look
+		return nil, p.absent(err)
+	}
+	return ticket, nil
 }
 
 // Derived reads a derived file, for one goroutine.

@@ -62,9 +62,8 @@ func (r *csvReader) nextLine() (string, error) {
 		return "", scanError(r.lines)
 	}
 	r.line++
-	line := r.lines.Text()
-	r.unended = !strings.HasSuffix(line, "\n") && !strings.HasSuffix(line, "\r")
-	return line, nil
+	r.unended = !endsLine(r.lines.Bytes())
+	return r.lines.Text(), nil
 }
 
 // read returns the next row, or io.EOF. After any other error, it is not known where the next row begins.

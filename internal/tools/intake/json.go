@@ -20,6 +20,8 @@ import (
 type document struct {
 	line int
 	text []byte
+	// unended is for a last line with no line end.
+	unended bool
 }
 
 var jsonStart = regexp.MustCompile(`^\s*(\{\s*("|\}|$)|\[\s*([{"\]]|$))`)
@@ -48,7 +50,7 @@ func (t text) documents() iter.Seq2[document, error] {
 func (t text) lines(yield func(document, error) bool) {
 	lines, line := newLineScanner(t), 1
 	for ; lines.Scan(); line++ {
-		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 && !yield(document{line: line, text: text}, nil) {
+		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 && !yield(document{line, text, !endsLine(lines.Bytes())}, nil) {
 			return
 		}
 	}
@@ -79,7 +81,7 @@ func (t text) jsonLines(yield func(document, error) bool) {
 			if !flush() {
 				return
 			}
-			value = document{line.line, append(value.text[:0], line.text...)}
+			value = document{line: line.line, text: append(value.text[:0], line.text...)}
 		case len(value.text) > maxRowBytes:
 			yield(document{}, atLine(value.line, errLongRow))
 			return

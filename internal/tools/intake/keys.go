@@ -63,7 +63,7 @@ func Keys(r io.Reader, o KeyOptions) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := openText(r, o.Encoding)
+	t, err := openText(markPiped(r), o.Encoding)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +122,9 @@ func (t text) keysByLine(key template) iter.Seq2[string, error] {
 				continue
 			}
 			text, err := key.fill(func(int) (string, error) { return t.onlyCell(entry) })
+			if t.piped && line.unended {
+				err = errCutRow
+			}
 			if !yield(listed(line.line, text, err)) {
 				return
 			}

@@ -167,7 +167,9 @@ func (t text) jsonRecords(key template, o Options) iter.Seq2[Row, error] {
 		return row
 	}
 	kept := func(yield func(document, error) bool) {
-		t.documents()(func(doc document, err error) bool { return yield(document{doc.line, bytes.Clone(doc.text)}, err) })
+		t.documents()(func(doc document, err error) bool {
+			return yield(document{line: doc.line, text: bytes.Clone(doc.text)}, err)
+		})
 	}
 	return decoded(kept, func(doc document) int { return len(doc.text) }, decode)
 }

@@ -34,6 +34,16 @@ func rereader(r io.Reader, copied *spool) func() (io.Reader, error) {
 // pipedInput is a file that cannot be rewound. It ends wherever its writer dies, with no error.
 type pipedInput struct{ io.Reader }
 
+// markPiped is for input that is read only once.
+func markPiped(r io.Reader) io.Reader {
+	if file, isFile := r.(io.Seeker); isFile {
+		if _, err := file.Seek(0, io.SeekCurrent); err != nil {
+			return pipedInput{r}
+		}
+	}
+	return r
+}
+
 // spool keeps the first chunkBytes that it is given in memory, and the rest in a temporary file.
 type spool struct {
 	mu       sync.Mutex // an interrupted import closes it while a read may still be under way

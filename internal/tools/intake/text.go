@@ -177,3 +177,7 @@ func atLine(line int, err error) error {
 	e := recantpb.AsError(err, recantpb.Code_CODE_INVALID)
 	return recantpb.Errorf(e.Code, "line %d: %s", line, e.Message)
 }
+
+func endsLine(line []byte) bool {
+	return bytes.HasSuffix(line, []byte("\n")) || bytes.HasSuffix(line, []byte("\r"))
+}

@@ -137,7 +137,7 @@ func (d *grpcDoor) stub() recantpb.RecantClient {
 }
 
 func (d *grpcDoor) signed(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, recantpb.AnyHeader, "actors,keys,fields", "authorization", "Bearer "+d.token)
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+d.token)
 }
 
 func visitRecords(records []*recantpb.Record, visit func(row)) error {

@@ -23,7 +23,7 @@ func TestAuditsThroughRelaysAreWholeWhenARelayDies(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	ctx := metadata.AppendToOutgoingContext(t.Context(), recantpb.AnyHeader, "actors,keys,fields", "authorization", "Bearer "+cluster.Token)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+cluster.Token)
 
 	versions := map[string]uint64{}
 	for round, fault := range []func(){func() {}, func() { cluster.Kill(3) }} {

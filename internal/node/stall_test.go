@@ -77,7 +77,7 @@ func startStalling(t *testing.T, suffix string) (*nodetest.Cluster, *gate) {
 }
 
 func audit(t *testing.T, c *nodetest.Cluster, conn *grpc.ClientConn, patience time.Duration) (*recantpb.AuditResponse, error) {
-	ctx, cancel := wait.WithPatience(metadata.AppendToOutgoingContext(t.Context(), recantpb.AnyHeader, "actors,keys,fields", "authorization", "Bearer "+c.Token), patience)
+	ctx, cancel := wait.WithPatience(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.Token), patience)
 	defer cancel()
 	return recantpb.NewRecantClient(conn).Audit(ctx, &recantpb.AuditRequest{Prefix: "policy/", Limit: 10})
 }

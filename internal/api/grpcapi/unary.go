@@ -56,11 +56,11 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "SetSecondOperator", s.SetSecondOperator),
 			unary(a, "SetSuspension", s.SetSuspension),
 			unary(a, "ListSuspensions", s.ListSuspensions),
-			unary(a, "IssueToken", s.IssueToken),
+			unary(a, "IssueToken", granting(s, s.IssueToken)),
 			unary(a, "Revoke", s.Revoke),
 			unary(a, "RotateKeys", s.RotateKeys),
 			unary(a, "RetireKeys", s.RetireKeys),
-			unary(a, "SetProvider", s.SetProvider),
+			unary(a, "SetProvider", granting(s, s.SetProvider)),
 			unary(a, "Routes", s.Routes),
 			unary(a, "Status", s.Status),
 			unary(a, "PlanRecovery", s.PlanRecovery),
@@ -99,7 +99,7 @@ func unary[Req any, PReq interface {
 		if err := decode(&in); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(in.err, in.ticket.HoldCall(in.size, req), a.service.CheckEmptyLists(req, wire.Metadata)); err != nil {
+		if err := cmp.Or(in.err, in.ticket.HoldCall(in.size, req)); err != nil {
 			return nil, a.service.Refuse(err)
 		}
 		caller.Ticket = &in.ticket
@@ -110,6 +110,16 @@ func unary[Req any, PReq interface {
 		return resp, err
 	}
 	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+// granting guards a call that takes no prefixes for all keys, as protobuf cannot tell those from an empty list.
+func granting[Req, Resp any](s *service.Service, call func(context.Context, service.Caller, Req) (*Resp, error)) func(context.Context, service.Caller, Req) (*Resp, error) {
+	return func(ctx context.Context, c service.Caller, req Req) (*Resp, error) {
+		if err := s.CheckAllKeysMeant(req, ctx.(*grpcserve.Call).Metadata(recantpb.AllKeysHeader)); err != nil {
+			return nil, s.Refuse(err)
+		}
+		return call(ctx, c, req)
+	}
 }
 
 // connOf returns nil if the call did not come through a gate.

@@ -5,9 +5,12 @@ import (
 	"context"
 	"encoding/base32"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -72,6 +75,16 @@ func (c Caller) grantOf(req *recantpb.IssueTokenRequest) (auth.Grant, error) {
 	}
 	ttl := cmp.Or(time.Duration(req.TtlS)*time.Second, defaultTokenTTL)
 	return auth.Grant{Subject: req.Subject, Roles: roles, Prefixes: req.Prefixes, TTL: ttl, By: c.claims}, err
+}
+
+// CheckAllKeysMeant holds a gRPC request to its recantpb.AllKeysHeader. The tools of earlier releases send none, and are let be until the upgrade is finalized.
+func (s *Service) CheckAllKeysMeant(req any, header []string) error {
+	grants := recantpb.GrantsOfAllKeys(req)
+	if grants == 0 || slices.Equal(header, []string{strconv.Itoa(grants)}) || s.deps.Router.Layout().ActiveFormat() < cluster.Format4 {
+		return nil
+	}
+	return recantpb.Invalidf("a token or a rule with no prefixes reaches every key, and the request has %d. If that is meant, send the metadata \"%s: %[1]d\", "+
+		"as this release's command line and Go client do", grants, recantpb.AllKeysHeader)
 }
 
 func (c Caller) checkGrantedPrefix(prefix string) error {

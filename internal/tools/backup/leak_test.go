@@ -31,7 +31,7 @@ func TestANewAuthorityReplacesTheKeyForEvidence(t *testing.T) {
 	slow.Test(t)
 	s, ctx, place := start(t, 3), t.Context(), folderShelf(t.TempDir())
 	notary := func(i int) recantpb.EvidenceClient { return recantpb.NewEvidenceClient(s.Conn(t, i)) }
-	asAdmin := metadata.AppendToOutgoingContext(ctx, recantpb.AnyHeader, "actors,keys,fields", "authorization", "Bearer "+s.Token)
+	asAdmin := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.Token)
 	keyOf := func(i int) string {
 		return must(notary(i).GetSigningKey(asAdmin, &recantpb.GetSigningKeyRequest{})).Key
 	}

@@ -112,7 +112,7 @@ func (s *site) whole() bool {
 }
 
 func (s *site) as(token string) context.Context {
-	return metadata.AppendToOutgoingContext(s.t.Context(), pb.AnyHeader, "actors,keys,fields", "authorization", "Bearer "+token)
+	return metadata.AppendToOutgoingContext(s.t.Context(), "authorization", "Bearer "+token)
 }
 
 type complaints struct{ t *testing.T }

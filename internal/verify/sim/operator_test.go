@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,7 +41,6 @@ func callService[Client, Req, Resp any](m *machine, client func(grpc.ClientConnI
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), callPatience)
 	defer cancel()
-	ctx = metadata.AppendToOutgoingContext(ctx, recantpb.AnyHeader, strings.Join(recantpb.ListsLeftOut(req), ","))
 	return rpc(client(conn), metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+m.world.token, recantpb.AllKeysHeader, fmt.Sprint(recantpb.GrantsOfAllKeys(req))), req)
 }
 

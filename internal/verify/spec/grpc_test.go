@@ -21,7 +21,7 @@ func testGRPC(c caller) {
 
 // dial returns a stub for one node, and a context that carries the caller's headers.
 func (c caller) dial(node int) (context.Context, pb.RecantClient) {
-	ctx := metadata.AppendToOutgoingContext(c.Context(), pb.AnyHeader, "actors,keys,fields")
+	ctx := c.Context()
 	for name := range c.header {
 		ctx = metadata.AppendToOutgoingContext(ctx, name, c.header.Get(name))
 	}

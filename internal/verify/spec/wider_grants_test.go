@@ -14,7 +14,7 @@ import (
 func TestOverGRPCAllKeysAreGrantedOnlyIfThatIsMeant(t *testing.T) {
 	cluster := start(t).site.cluster
 	stubs := recantpb.NewRecantClient(cluster.Conn(t, 0))
-	ctx := metadata.AppendToOutgoingContext(t.Context(), recantpb.AnyHeader, "clients", "authorization", "Bearer "+cluster.Token)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+cluster.Token)
 	meant := metadata.AppendToOutgoingContext(ctx, recantpb.AllKeysHeader, "1")
 	token := &recantpb.IssueTokenRequest{Subject: "broker", Roles: []string{"reader"}, Prefixes: []string{}}
 	if reply, err := stubs.IssueToken(ctx, token); err == nil {

@@ -1,7 +1,6 @@
 package readset
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -18,7 +17,7 @@ func CheckPuts(writes ...*recantpb.Write) error {
 	read := extents{}
 	for _, w := range writes {
 		if replaces(w) {
-			read[w.Key] = extent{}
+			read[w.Key] = extent{replaced: w.IfVersion}
 		}
 	}
 	for _, w := range writes {
@@ -42,9 +41,9 @@ func CheckPuts(writes ...*recantpb.Write) error {
 
 func replaces(w *recantpb.Write) bool { return w.GetOp() == recantpb.Op_OP_PUT && w.IfVersion != 0 }
 
-// extent has the newest versions of a record that were read in part, and whole. A scan does not say which it showed,
-// so any whole read makes up for a scan's part, and a whole scan for any part.
-type extent struct{ part, whole uint64 }
+// extent has the newest versions of a record that were read in part, and whole. A scan does not say which it showed.
+// A whole one makes up for the parts up to its time, and a partial one showed the version that is replaced, unless that came later.
+type extent struct{ part, whole, replaced uint64 }
 
 type extents map[string]extent
 
@@ -62,20 +61,24 @@ func (e extents) note(set Set) {
 	}
 	for _, ref := range set.Refs {
 		if _, wanted := e[ref.GetKey()]; wanted {
-			raise(ref.GetKey(), ref.GetKey(), extent{ref.GetVersion(), ref.GetVersion()})
+			raise(ref.GetKey(), ref.GetKey(), extent{part: ref.GetVersion(), whole: ref.GetVersion()})
 		}
 	}
 	if set.Scan == nil {
 		return
 	}
 	scan := change.ScanOf(set.Scan)
-	for key := range e {
+	for key, read := range e {
+		shown := read.replaced
+		if shown > set.Scan.AsOf {
+			shown = 1 // some earlier one
+		}
 		if set.Scan.Field != "" { // a lookup may have shown any record under its prefix, or none
 			if strings.HasPrefix(key, scan.Prefix) {
-				raise(key, scan.Prefix, extent{part: 1})
+				raise(key, scan.Prefix, extent{part: shown})
 			}
 		} else if scan.Place(key) == 0 {
-			raise(key, scan.Prefix, extent{1, math.MaxUint64})
+			raise(key, scan.Prefix, extent{part: shown, whole: set.Scan.AsOf})
 		}
 	}
 }

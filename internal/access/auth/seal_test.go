@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 func TestSealedTextIsHiddenAndCannotBeAltered(t *testing.T) {
@@ -68,4 +69,17 @@ func TestANewAuthorityReplacesTheKeyForReceipts(t *testing.T) {
 	if finalized = true; !agree(upgraded, last) || !opens(upgraded.Sealer(), leaked.Sealer()) {
 		t.Error("the finalize fails reads that are under way")
 	}
+}
+
+func TestARestartAfterTheFinalizeKeepsCursors(t *testing.T) {
+	start := func(finalized bool) *Signer {
+		s := NewSigner(testKey(1), "c1", time.Now)
+		s.SealWith([][]byte{[]byte("of the second authority")}, func() bool { return finalized })
+		return s
+	}
+	var err error
+	if _, ok := start(true).Open(start(false).Seal("a cursor")); !ok {
+		err = errors.New("the restarted node does not open it")
+	}
+	knownbug.Shows(t, "restart-after-finalize-voids-cursor", err)
 }

@@ -38,7 +38,11 @@ type debt struct {
 	Asked uint64 `json:"asked,omitzero"`
 
 	request string
+	// due is when its call has had time to record it, with the reason as it was given.
+	due time.Time
 }
+
+const leftToCallFor = 5 * time.Second
 
 // owed has the records that this node has yet to put in history. They outlast a restart.
 type owed struct {
@@ -81,6 +85,7 @@ func (s *Service) TakeDebts(text []byte) error {
 func (s *Service) addDebts(added []debt) {
 	s.changeDebts(func(debts []debt) []debt {
 		for _, d := range added {
+			d.due = time.Now().Add(leftToCallFor)
 			debts = append(without(debts, d.request), d)
 		}
 		return debts
@@ -146,7 +151,7 @@ func (s *Service) PayDebts(ctx context.Context) {
 		s.owed.mu.Unlock()
 		for _, d := range debts {
 			w, _ := d.write() // it has been decoded or encoded before
-			if s.pay(ctx, d, w) {
+			if time.Now().After(d.due) && s.pay(ctx, d, w) {
 				s.settle(w)
 			}
 		}

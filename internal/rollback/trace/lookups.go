@@ -74,8 +74,13 @@ func (h *History) ReadBy(scan change.Scan, history fieldtaint.History, pace func
 	}
 	var n timeline
 	n.prepend(h.spans)
+	return n.readBy(h.Key, scan, history, pace)
+}
+
+// readBy reports whether a lookup read a tainted version of the key whose marks these are.
+func (n *timeline) readBy(key string, scan change.Scan, history fieldtaint.History, pace func() error) (bool, error) {
 	first, err := new(fieldtaint.Judge).First(fieldtaint.Case{
-		History: history, Pace: pace, Lookups: []change.Scan{scan}, Keys: func(yield func(string, []fieldtaint.Spell) bool) { yield(h.Key, n.spells()) },
+		History: history, Pace: pace, Lookups: []change.Scan{scan}, Keys: func(yield func(string, []fieldtaint.Spell) bool) { yield(key, n.spells()) },
 	})
 	return err == nil && first[0] != "", err
 }

@@ -64,6 +64,9 @@ func newScanningModel(seed uint64, events, scanning int) *model {
 			e.kind = Resolve
 		case roll == 7 && e.Prev != 0:
 			e.kind = Edit | Drawing
+			if scanning > 0 { // with dice of its own, so that a seed keeps the rest of its history
+				e.Scans = []change.Scan{someScan(rand.New(rand.NewPCG(seed, uint64(e.Version))), e.Version)}[:i%2]
+			}
 			for _, version := range slices.Sorted(slices.Values([]hlc.Timestamp{someVersion(key), someVersion(key)})) {
 				if version != 0 && version != e.Prev {
 					e.Reads = append(e.Reads, change.Ref{Key: key, Version: version})
@@ -106,10 +109,16 @@ func (e *entry) ref() change.Ref { return change.Ref{Key: e.Key, Version: e.Vers
 // source returns the tainted version that another rollback's resolve drew on, or nil.
 func (m *model) source(e *entry) *change.Ref {
 	drawn := func(read change.Ref) bool { return read.Key == e.Key && read.Version < e.Prev && m.tainted(read) }
-	if i := slices.IndexFunc(e.Reads, drawn); i >= 0 && e.kind&Drawing != 0 && !m.settles(e) {
-		return &e.Reads[i]
+	if e.kind&Drawing == 0 || m.settles(e) {
+		return nil
 	}
-	return nil
+	var oldest *change.Ref
+	for _, read := range m.readBy(e) {
+		if drawn(read) && (oldest == nil || read.Version < oldest.Version) {
+			oldest = &read
+		}
+	}
+	return oldest
 }
 
 // cause returns the first tainted version that e read, or nil.

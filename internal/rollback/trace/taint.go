@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -161,9 +160,12 @@ func (p *Part) goesPastUndo(revert *event) (bool, error) {
 
 func (p *Part) takeEdit(s *slot, number uint32, next *unsaved) error {
 	e, c, was := &p.step.list[number], p.step.causes[number], next.state
+	source, err := p.drawnOn(s, number, next.key)
 	switch {
-	case e.kind.draws() && s != nil && c.version != 0 && c.version != e.follows && c.place < firstScanPlace && bytes.Equal(c.key, next.key):
-		if err := p.leap(s, next, drawSpan, c.version); err != nil {
+	case err != nil:
+		return err
+	case source != 0:
+		if err := p.leap(s, next, drawSpan, source); err != nil {
 			return err
 		}
 		next.state &^= withdrawing

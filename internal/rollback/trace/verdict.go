@@ -82,6 +82,8 @@ type judged struct {
 	stale bool
 	// declarers has, for each scan, the group's events that declared it.
 	declarers [][]declarer
+	// ofOwnPast has, by event, a resolve's scans that may have shown it an older version of its key.
+	ofOwnPast map[uint32][]change.Scan
 	failure   error
 }
 
@@ -134,6 +136,7 @@ func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 	j, pace := &s.judged, s.part.pace(ctx)
 	if n := len(req.GetScans()); n > 0 {
 		*j = judged{scans: make([]question, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n), shown: map[hlc.Timestamp]map[string]hlc.Timestamp{}}
+		j.ofOwnPast = map[uint32][]change.Scan{}
 		numbers := make(map[change.Scan]int, n)
 		for i, scan := range req.GetScans() {
 			pace()
@@ -145,6 +148,9 @@ func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 			for place, scan := range c.scans {
 				if i, ok := numbers[scan]; ok {
 					j.declarers[i] = append(j.declarers[i], declarer{c.number, firstScanPlace + place})
+				}
+				if e := &s.list[c.number]; e.kind.draws() && scan.AsOf < e.follows && scan.Place(string(s.textAt(e.text))) == 0 {
+					j.ofOwnPast[c.number] = append(j.ofOwnPast[c.number], scan)
 				}
 			}
 		}

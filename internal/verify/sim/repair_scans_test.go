@@ -59,6 +59,11 @@ func TestNoMergeKeepsATargetsValueThatARepairsScanBroughtBack(t *testing.T) {
 }
 
 func TestARestoreGoesBackPastWhatARepairsScanBroughtBack(t *testing.T) {
+	t.Run("scan", func(t *testing.T) { restoreAfterRepairFrom(t, client.ScanRange{Prefix: "k"}) })
+	t.Run("lookup", func(t *testing.T) { restoreAfterRepairFrom(t, client.ScanRange{Prefix: "k", Field: "p", Equals: "900"}) })
+}
+
+func restoreAfterRepairFrom(t *testing.T, scan client.ScanRange) {
 	withSoleRecord(t, func(d *soleRecord) {
 		good := d.put(client.Write{}, `{"p":1,"q":1}`)
 		d.put(client.Write{Run: "a"}, `{"p":900,"q":1}`)
@@ -67,10 +72,29 @@ func TestARestoreGoesBackPastWhatARepairsScanBroughtBack(t *testing.T) {
 		d.put(client.Write{Resolves: id}, `{"p":2,"q":1,"note":1}`)
 		d.put(client.Write{Run: "b"}, `{"p":2,"q":900,"note":1}`)
 		d.put(client.Write{}, `{"p":2,"q":900,"note":2}`)
-		d.repairFromScan("b", noted, `{"p":900,"q":1,"note":1}`)
-		var wrong error
+		scan.AsOf = noted
+		d.put(client.Write{Resolves: d.rollBack("b"), Scans: []client.ScanRange{scan}}, `{"p":900,"q":1,"note":1}`)
 		if before := d.conflict(id).Before; before.Version != uint64(good) {
-			wrong = fmt.Errorf("a restore would write %s", before.Value)
+			d.t.Errorf("a restore would write %s", before.Value)
+		}
+	})
+}
+
+func TestAPathFollowsTheTrailAtARepairsScan(t *testing.T) {
+	withSoleRecord(t, func(d *soleRecord) {
+		_, err := d.client.Put(d.t.Context(), client.Write{Key: "j", Value: []byte(`{}`), Run: "a"})
+		d.must(err)
+		d.put(client.Write{}, `{"p":1}`)
+		bad := d.put(client.Write{Run: "a"}, `{"p":900}`)
+		d.put(client.Write{}, `{"p":900,"note":1}`)
+		id := d.rollBack("a")
+		d.put(client.Write{Resolves: id}, `{"p":2}`)
+		d.put(client.Write{Run: "b"}, `{"p":2,"q":900}`)
+		d.put(client.Write{}, `{"p":2,"q":900,"note":2}`)
+		d.put(client.Write{Resolves: d.rollBack("b"), Scans: []client.ScanRange{{Prefix: "j", AsOf: bad}, {Prefix: "k", AsOf: bad}}}, `{"p":900}`)
+		var wrong error
+		if steps := answer(d.scenario, api.GetConflictPath, &recantpb.GetConflictPathRequest{Id: id, Key: "k"}).Steps; steps[len(steps)-1].Version != uint64(bad) {
+			wrong = fmt.Errorf("the path is %v", steps)
 		}
 		knownbug.Shows(d.t, "merge-keeps-bad-value-from-repairs-scan", wrong)
 	})

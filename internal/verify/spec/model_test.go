@@ -125,8 +125,12 @@ func (m *model) walk(key, version string, trail bool) (line, skipped []change) {
 			continue
 		}
 		line, version = append(line, c), c.Prev
-		if drawn := slices.DeleteFunc(c.drawn(), func(v string) bool { return !m.tainted(ref{key, v}) }); trail && len(drawn) > 0 && !m.isTarget(c) && !m.resolves(c) {
-			version = slices.Min(drawn)
+		if trail && c.Op == "resolve" && !m.isTarget(c) && !m.resolves(c) {
+			for _, read := range m.history.readBy(c) {
+				if read.Key == key && read.Version < version && m.tainted(read) {
+					version = read.Version
+				}
+			}
 		}
 	}
 	slices.Reverse(line)

@@ -81,11 +81,24 @@ func (u *undo) drawn(e *entry) (sources []*entry) {
 	return sources
 }
 
+// scannedPast returns the older versions of its own key that a resolve with scans or lookups read.
+func (u *undo) scannedPast(e *entry) []*entry {
+	if e.Op != pb.Op_OP_RESOLVE || len(e.Scans) == 0 {
+		return nil
+	}
+	sources := slices.Clone(u.lookedUp(e.Scans))
+	for _, read := range e.read {
+		sources = append(sources, u.find(read.Key, read.Version))
+	}
+	return slices.DeleteFunc(sources, func(s *entry) bool { return s == nil || s.Key != e.Key || s.Version >= e.Prev })
+}
+
 // trail returns a key's trail from head back, newest first.
 func (u *undo) trail(head *entry) (trail []*entry) {
 	for _, e := range u.line(head) {
 		trail = append(trail, e)
-		sources := u.drawn(e)
+		sources := append(u.drawn(e), u.scannedPast(e)...)
+		slices.SortFunc(sources, inHistoryOrder)
 		if i := slices.IndexFunc(sources, func(s *entry) bool { return u.tainted[s] }); i >= 0 && !u.isTarget[e] && !u.settles(e) {
 			return append(trail, u.trail(sources[i])...)
 		}

@@ -25,4 +25,4 @@
 - **Left:** Most disks going back with none known to be old, which is [the boundary](../fault-boundary.md).
 - **Test:** `TestNoMixOfDisksLosesAnEntryUnlessMostAreOldUnawares`, in internal/replication/restart, and `suspects_test.go` in internal/verify/sim.
 
-With these rules, two of the model's planted errors lost no entry in 5,000 seeds, as a second rule now stops each. Hidden losses are now planted in the directed runs, where one disk is old unawares. A census of one answer is planted together with a hidden least floor, and that is also planted by itself.
+With these rules, two of the model's planted errors lost no entry in 5,000 seeds, as a second rule now stops each. Hidden losses are now planted in the directed runs, where one disk is old unawares. A census of one answer is planted together with a hidden least floor, and that is also planted by itself. A seed counts only if it is clean without its error, and for the census, clean with the hidden least floor alone.

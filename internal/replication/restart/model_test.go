@@ -108,13 +108,17 @@ func TestTheModelNeedsEachRule(t *testing.T) {
 			if s.fewCannotTell { // a node that knows its own disk to be old waits, whatever it is told
 				run = runMix
 			}
+			control := s
+			if control.planted = ""; s.planted == censusOfFew { // that is two errors, and the other must not be enough
+				control.planted = hideLeastFloor
+			}
 			for seed := range uint64(5000) {
-				if m := run(s, seed); m.violation != "" {
+				if m := run(s, seed); m.violation != "" && run(control, seed).violation == "" {
 					t.Logf("seed %d: %s", seed, m.violation)
 					return
 				}
 			}
-			t.Error("no seed lost an entry")
+			t.Error("no seed lost an entry by that error alone")
 		})
 	}
 }

@@ -7,4 +7,5 @@
 - **Not chosen:** A random series in the mark cannot tell a disk's successor from its predecessor, which is old. A new log that starts at a high sequence would make the right disk look lost after one start without it.
 - **Cost:** 24 bytes more in the mark, which earlier releases ignore.
 - **Left:** A mark from such a release, or one whose group the new disk never held, still calls the disk lost. That errs towards waiting.
+- **Since:** The mark notes [each group's last entry](empty-start-erases-boot-mark.md) in place of that sum.
 - **Tests:** `sim.TestTheMarkOfAReplacedDiskSaysNothingOfItsSuccessor` and `wal.TestAMarkTellsAnOlderCopyFromASuccessor`.

@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // A frame is written only once the one before it is durable. So a mark that is ahead of the log, or a sound frame beyond
@@ -17,9 +19,17 @@ const (
 	lineageTag = 1<<3 | 1
 )
 
-// hasLost reports whether the log is known to have held more than replay found.
-func (l *Log) hasLost(end ending) (bool, error) {
-	if l.mark != nil && l.mark.sequence() > l.position.sequence && (l.mark.lineage() == l.position.lineage || !l.Unlabelled && !l.mark.precedes(l.states)) {
+// markIsOfAnother reports whether the node last ran here with another log, or with this one in another lineage.
+func (l *Log) markIsOfAnother() bool {
+	return l.mark != nil && !l.Unlabelled && l.mark.lineage() != l.position.lineage
+}
+
+// hasLost reports whether the log is known to have held more than replay found, in no matter which group.
+func (l *Log) hasLost(groups map[cluster.GroupID]*Group, end ending) (bool, error) {
+	if l.mark != nil && l.mark.lineage() == l.position.lineage && l.mark.sequence() > l.position.sequence {
+		return true, nil
+	}
+	if l.markIsOfAnother() && (l.mark.word(unslottedAt) > l.position.sequence || l.mark.outdates(groups)) {
 		return true, nil
 	}
 	for _, f := range end.beyond {

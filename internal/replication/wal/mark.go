@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,15 +17,21 @@ import (
 // A restored disk looks like an honest one from the inside; the mark is the outside witness.
 //
 // It holds the frame's lineage and sequence, and a hash of the boot. That is zero where the boot is not known.
-// Then come the lineage again, and one group's milestone. Releases up to 0.3.0 leave those as they find them.
+// Releases up to 0.3.0 write no more, and leave the rest as they find it. That is the lineage and sequence again, which
+// show whether one of them has run since; the sequence that it left, until some replica takes part; and the slots of reach.go.
 type bootMark struct {
 	file vfs.File
 	boot uint64
-	buf  [48]byte
-	// follows says that there is a group whose milestone to note.
-	follows bool
-	group   cluster.GroupID
+	// buf has the file's bytes, of which the first are used. slots says where each group's is.
+	buf   []byte
+	used  int
+	slots map[cluster.GroupID]int
 }
+
+const (
+	bootAt, repeatAt, unslottedAt, markHeaderBytes = 16, 24, 40, 48
+	maxMarkBytes                                   = markHeaderBytes + slotBytes*int64(cluster.MaxGroups)
+)
 
 // errMarkHeld stops a start. The mark would speak for a copy of a hung node's folder, and both would run as one incarnation.
 var errMarkHeld = errors.New("another process on this machine is running as this node; end that one before you start a copy of its folder")
@@ -44,8 +49,12 @@ func openMark(fs vfs.FS, path, boot string) (*bootMark, error) {
 		sum := sha256.Sum256([]byte(boot))
 		m.boot = binary.BigEndian.Uint64(sum[:]) | 1
 	}
-	if _, err = file.ReadAt(m.buf[:], 0); err == nil || errors.Is(err, io.EOF) {
-		_, err = file.WriteAt(m.buf[:], 0) // finds out now if there is no room
+	if m.buf, err = io.ReadAll(io.NewSectionReader(file, 0, maxMarkBytes)); err == nil {
+		m.buf = append(m.buf, make([]byte, markHeaderBytes)...)
+		if m.findSlots(); m.word(repeatAt) != m.lineage() || m.word(repeatAt+8) != m.sequence() {
+			m.put(unslottedAt, m.sequence())
+		}
+		_, err = file.WriteAt(append(m.buf[:m.used], make([]byte, pageBytes/2)...), 0) // finds out now if there is no room
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -55,40 +64,19 @@ func openMark(fs vfs.FS, path, boot string) (*bootMark, error) {
 
 // vouchesFor reports whether a log that ends at p holds every frame that was acknowledged on this machine.
 func (m *bootMark) vouchesFor(p position) bool {
-	lineage, sequence, boot := m.lineage(), m.sequence(), binary.BigEndian.Uint64(m.buf[16:])
+	lineage, sequence, boot := m.lineage(), m.sequence(), m.word(bootAt)
 	return sequence != 0 && lineage == p.lineage && sequence <= p.sequence && (boot == 0 || boot == m.boot)
 }
 
-func (m *bootMark) lineage() uint64  { return binary.BigEndian.Uint64(m.buf[:]) }
-func (m *bootMark) sequence() uint64 { return binary.BigEndian.Uint64(m.buf[8:]) }
+func (m *bootMark) lineage() uint64  { return m.word(0) }
+func (m *bootMark) sequence() uint64 { return m.word(8) }
 
-// milestone never falls in one log, and a replica that has refilled has passed its last disk's: that takes an election or a new seat.
-func milestone(s *wire.VoterState) uint64 { return s.GetTerm() + s.GetKnown().GetVersion() }
-
-// precedes reports whether a log has got further than the marked one, and so is no older copy of it.
-// The sequences cannot show that, as a log on a new disk counts from zero.
-func (m *bootMark) precedes(states map[cluster.GroupID]*wire.VoterState) bool {
-	be := binary.BigEndian
-	return be.Uint64(m.buf[24:]) == m.lineage() && milestone(states[cluster.GroupID(be.Uint64(m.buf[32:]))]) > be.Uint64(m.buf[40:])
-}
-
-func (m *bootMark) set(p position, records []*wire.LogRecord, states map[cluster.GroupID]*wire.VoterState) error {
-	for _, r := range slices.Backward(records) {
-		// Only a replica that is in no doubt knows how far its group has got.
-		if !r.State.GetDoubtful() {
-			m.group, m.follows = cluster.GroupID(r.Group), true
-			break
-		}
+func (m *bootMark) set(p position, records []*wire.LogRecord) error {
+	for _, r := range records {
+		m.noteReach(r)
 	}
-	if m.follows {
-		binary.BigEndian.PutUint64(m.buf[24:], p.lineage)
-		binary.BigEndian.PutUint64(m.buf[32:], uint64(m.group))
-		binary.BigEndian.PutUint64(m.buf[40:], milestone(states[m.group]))
-	}
-	binary.BigEndian.PutUint64(m.buf[:], p.lineage)
-	binary.BigEndian.PutUint64(m.buf[8:], p.sequence)
-	binary.BigEndian.PutUint64(m.buf[16:], m.boot)
-	_, err := m.file.WriteAt(m.buf[:], 0)
+	m.put(0, p.lineage, p.sequence, m.boot, p.lineage, p.sequence)
+	_, err := m.file.WriteAt(m.buf[:m.used], 0)
 	return err
 }
 
@@ -109,9 +97,9 @@ const format1MarkBytes = 16
 
 // provenance rests on the lineage, which is drawn at random, and on the mark's name, which has the cluster and the node.
 func (l *Log) provenance() Provenance {
-	var m bootMark
+	m := bootMark{buf: make([]byte, markHeaderBytes)}
 	data, err := readUpTo(l.MarkFS, l.MarkPath, 0, int64(len(m.buf)))
-	copy(m.buf[:], data)
+	copy(m.buf, data)
 	switch {
 	case err != nil || m.sequence() == 0 || l.position.sequence == 0:
 		return Unmarked

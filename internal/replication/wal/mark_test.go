@@ -3,13 +3,13 @@ package wal
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -76,36 +76,82 @@ func TestAMarkSpeaksForOneProcessAtATime(t *testing.T) {
 	}
 }
 
-func writeFrames(o Options, term uint64, frames int) Options {
+// run is a start on a new disk, which then logs some frames. They bring each group to an index, or leave it in doubt if that is zero.
+type run struct {
+	frames int
+	ends   []uint64
+}
+
+func (r run) on(o Options) vfs.FS {
+	o.FS = vfs.NewMem()
 	l, _, err := Open(o)
 	must(0, err)
-	for range frames {
-		must(0, l.Append([]*wire.LogRecord{{Group: 7, State: &wire.VoterState{Term: term}}}))
+	var records []*wire.LogRecord
+	for id, index := range r.ends {
+		records = append(records, &wire.LogRecord{Group: uint32(id), State: &wire.VoterState{Term: 5, LastIndex: index, Doubtful: index == 0}})
+		if index > 0 {
+			records[id].Entries = []*wire.LogEntry{{Term: 5, Index: index}}
+		}
 	}
-	return o
+	for range r.frames {
+		must(0, l.Append(records))
+	}
+	return o.FS
+}
+
+func lostGroups(o Options) (lost []bool) {
+	_, groups, err := Open(o)
+	for id := range len(must(groups, err)) {
+		lost = append(lost, groups[cluster.GroupID(id)].State.Lost)
+	}
+	return lost
 }
 
 func TestAMarkTellsAnOlderCopyFromASuccessor(t *testing.T) {
-	for term, want := range map[uint64]bool{4: true, 5: true, 6: false} {
-		o := writeFrames(onBoot("first"), 5, 10)
-		o.FS = writeFrames(onBoot("elsewhere"), term, 1).FS
-		if _, groups, err := Open(o); err != nil || !groups[7].State.Doubtful || groups[7].State.Lost != want {
-			t.Errorf("a shorter log in term %d is %v, %v", term, groups[7], err)
+	for index, want := range map[uint64]bool{4: true, 5: false, 6: false} {
+		for _, frames := range []int{1, 20} {
+			o := onBoot("first")
+			run{10, []uint64{5}}.on(o)
+			if o.FS = (run{frames, []uint64{index}}).on(onBoot("elsewhere")); lostGroups(o)[0] != want {
+				t.Errorf("for a log of %d frames that ends at %d, lost is %v", frames, index, !want)
+			}
 		}
 	}
 }
 
 func TestAMarkOutlastsAStartOnAnEmptyDisk(t *testing.T) {
-	o, older := onBoot("first"), onBoot("elsewhere")
-	writeFrames(older, 5, 5)
-	writeFrames(o, 5, 10)
-	o.FS = vfs.NewMem()
-	writeFrames(o, 0, 1)
-	o.FS = older.FS
-	_, groups, err := Open(o)
-	var passed error
-	if !must(groups, err)[7].State.Lost {
-		passed = errors.New("an older disk passes for one that has only rebooted")
+	for name, c := range map[string]struct {
+		between, last []uint64
+		lost          []bool
+	}{
+		"an older copy":                          {[]uint64{0, 0}, []uint64{4, 4}, []bool{true, true}},
+		"the right disk":                         {[]uint64{0, 0}, []uint64{5, 5}, []bool{false, false}},
+		"the last disk, after a refill":          {[]uint64{6, 6}, []uint64{5, 5}, []bool{true, true}},
+		"the last disk, after one group refills": {[]uint64{6, 0}, []uint64{5, 5}, []bool{true, false}},
+		"a copy from before a split":             {[]uint64{0, 0}, []uint64{5}, []bool{true}},
+		"a successor that has left a group":      {[]uint64{0, 0}, []uint64{6}, []bool{false}},
+	} {
+		o := onBoot("first")
+		run{10, []uint64{5, 5}}.on(o)
+		run{1, c.between}.on(o)
+		o.FS = run{5, c.last}.on(onBoot("elsewhere"))
+		if lost := lostGroups(o); !slices.Equal(lost, c.lost) {
+			t.Errorf("%s: lost is %v", name, lost)
+		}
 	}
-	knownbug.Shows(t, "empty-start-erases-boot-mark", passed)
+}
+
+func TestAnEarlierReleasesMarkOutlastsAStartOnAnEmptyDisk(t *testing.T) {
+	for frames, want := range map[int]bool{5: true, 10: false} {
+		o := onBoot("first")
+		run{10, []uint64{5}}.on(o)
+		old := must(readUpTo(o.MarkFS, o.MarkPath, 0, 24))
+		must(must(o.MarkFS.Create(o.MarkPath, vfs.WriteCategoryUnspecified)).Write(old))
+		for range 2 {
+			run{1, []uint64{0}}.on(o)
+		}
+		if o.FS = (run{frames, []uint64{5}}).on(onBoot("elsewhere")); lostGroups(o)[0] != want {
+			t.Errorf("for a log of %d frames, lost is %v", frames, !want)
+		}
+	}
 }

@@ -1,0 +1,92 @@
+package wal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// Sequences cannot compare two disks' logs, as each counts from zero. Entries can. So the mark also has a slot for each
+// group, which says how far the node's replica had got when it last took part. A replica in doubt acknowledges nothing,
+// and leaves its slot alone. So a start on an empty disk neither clears an older copy nor condemns the right one.
+
+// slotBytes hold a group, and its reach.
+const slotBytes = 24
+
+// reach is an entry at or after every committed one that a replica has acknowledged.
+type reach struct{ term, index uint64 }
+
+func (a reach) compare(b reach) int {
+	return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(a.index, b.index))
+}
+
+// reachOf takes end for the log's last entry if there are no entries.
+func reachOf(s *wire.VoterState, entries []*wire.LogEntry, end reach) reach {
+	if n := len(entries); n > 0 {
+		end = reach{entries[n-1].Term, entries[n-1].Index}
+	}
+	return slices.MaxFunc([]reach{end, {s.FloorTerm, s.FloorIndex}, {s.CommittedTerm, s.CommittedIndex}}, reach.compare)
+}
+
+func (m *bootMark) findSlots() {
+	m.slots = map[cluster.GroupID]int{}
+	for m.used = markHeaderBytes; m.used+slotBytes <= len(m.buf) && m.reachAt(m.used).index > 0; m.used += slotBytes {
+		m.slots[cluster.GroupID(m.word(m.used))] = m.used
+	}
+}
+
+func (m *bootMark) word(at int) uint64   { return binary.BigEndian.Uint64(m.buf[at:]) }
+func (m *bootMark) reachAt(at int) reach { return reach{m.word(at + 8), m.word(at + 16)} }
+
+func (m *bootMark) put(at int, words ...uint64) {
+	for i, w := range words {
+		binary.BigEndian.PutUint64(m.buf[at+8*i:], w)
+	}
+}
+
+func (m *bootMark) noteReach(r *wire.LogRecord) {
+	id, last := cluster.GroupID(r.Group), reach{}
+	at, known := m.slots[id]
+	if known {
+		last = m.reachAt(at)
+	}
+	now := reachOf(r.State, r.Entries, last)
+	if r.State.Doubtful || now.index == 0 {
+		return
+	}
+	if !known {
+		at, m.slots[id], m.used = m.used, m.used, m.used+slotBytes
+		m.buf = append(m.buf[:at], make([]byte, slotBytes)...)
+	}
+	m.put(at, uint64(id), now.term, now.index)
+	m.put(unslottedAt, 0)
+}
+
+// isAheadOf reports whether the node has taken part in a group beyond what a log holds.
+func (m *bootMark) isAheadOf(id cluster.GroupID, g *Group) bool { return m.compare(id, g) > 0 }
+
+// compare is zero for a group of which either knows nothing.
+func (m *bootMark) compare(id cluster.GroupID, g *Group) int {
+	at, known := m.slots[id]
+	if !known || g == nil || g.State.Dropped {
+		return 0
+	}
+	noted := m.reachAt(at)
+	// Entries that have left the log are committed, so their index alone says how far they go.
+	return noted.compare(reachOf(g.State, g.Entries, reach{noted.term, g.State.LastIndex}))
+}
+
+// outdates reports whether a log is from before the node took part in some group. It may hold that group's parent, and all of it.
+// A later disk may also lack a group, which the node has left. But that one has got further in some other.
+func (m *bootMark) outdates(groups map[cluster.GroupID]*Group) (lacksOne bool) {
+	for id := range m.slots {
+		if m.compare(id, groups[id]) < 0 {
+			return false
+		}
+		lacksOne = lacksOne || groups[id] == nil
+	}
+	return lacksOne
+}

@@ -203,7 +203,7 @@ func (s *kitScrub) compareAlone(version hlc.Timestamp, encoded []byte) (err erro
 	}
 	s.reader.forget()
 	if s.want, err = s.reader.appendKit(s.want[:0], version); err == nil && !bytes.Equal(s.want, encoded) {
-		s.group.live.files.Condemn(version)
+		err = s.group.live.files.Condemn(version)
 	}
 	return err
 }

@@ -1,9 +1,12 @@
 package live
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"sort"
 
+	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/direct"
 )
@@ -136,11 +139,20 @@ func (d *Dir) Check(bypass bool, visit func(version hlc.Timestamp, record []byte
 }
 
 // Condemn marks the part that holds a version as bad, although its checksums are right. It is read no more.
-func (d *Dir) Condemn(version hlc.Timestamp) {
-	if p := d.list.Load().find(version); p != nil {
-		p.file.forged.Store(true)
-		p.file.bad.Store(true)
+// Its file is deleted, as nothing else would give it away after a restart or a split.
+func (d *Dir) Condemn(version hlc.Timestamp) error {
+	p := d.list.Load().find(version)
+	if p == nil {
+		return nil
 	}
+	p.file.forged.Store(true)
+	p.file.bad.Store(true)
+	if err := d.fs.Remove(p.file.path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDir(d.fs, d.path)
 }
 
 func (f *file) check(bypass bool, visit func(hlc.Timestamp, []byte) error) (sound bool, err error) {

@@ -43,3 +43,25 @@ func TestAReadMarksAPartWithABadSector(t *testing.T) {
 		t.Error("the part will not be built again")
 	}
 }
+
+func TestACondemnedPartIsNotReadAfterASplitOrALossOfPower(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	d, err := Open(disk, "/")
+	check(t, err)
+	b, err := d.Build(0, false)
+	check(t, err)
+	check(t, b.Add(1, []byte("forged")))
+	check(t, b.Finish(1, noProof))
+	check(t, d.Condemn(1))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	check(t, disk.MkdirAll("/heir", 0o700))
+	check(t, d.Share("/heir"))
+	for path, files := range map[string]vfs.FS{"/": crashed, "/heir": disk} {
+		d, err := Open(files, path)
+		check(t, err)
+		d.Read([]hlc.Timestamp{1}, false, func(hlc.Timestamp, []byte) { t.Errorf("it was read in %s", path) })
+		if !d.Parts()[0].Bad {
+			t.Errorf("it will not be built again in %s", path)
+		}
+	}
+}

@@ -26,7 +26,15 @@ import (
 // cluster to docs/gaps.md after each recovery. In the end the disks return with their salvages, and a backup is restored.
 func TestGapSeeds(t *testing.T) {
 	slow.Test(t)
-	for seed := *firstSeed; seed < *firstSeed+(*seedCount+9)/10; seed++ {
+	var seeds []uint64
+	if *seedCount > 1 { // or else one is being replayed
+		seeds = []uint64{4, 10, 33} // each has failed with a fix taken out, as journal/gaps.md tells
+	}
+	for i := range (*seedCount + 9) / 10 {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		fmt.Printf("seed %d: replay with GAP=1 internal/verify/sim/run.sh %d\n", seed, seed)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runGapSeed(t, seed) })
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -243,13 +244,19 @@ func (d *disasters) bringBack(m *machine) {
 	d.write(m, 1)
 }
 
+// rightlyKeepsData has the runbook's two reasons. A fenced node that has neither must empty itself.
+func rightlyKeepsData(n *recantpb.NodeStatus) bool {
+	hasOrders, _, _ := strings.Cut(salvage.Orders([]string{"_key"}), "_key")
+	return strings.Contains(n.Fenced, "holds committed writes") || strings.Contains(n.Fenced, hasOrders)
+}
+
 // settle waits until every running machine serves in the newest epoch, and has all its history.
 func (d *disasters) settle() {
 	d.await(func() error {
 		status, err := d.machines[0].status()
 		for _, n := range status.GetNodes() {
 			m := d.running(n.Name)
-			if m != nil && strings.Contains(n.Fenced, "keeps its data, as it holds") {
+			if m != nil && rightlyKeepsData(n) {
 				giveUpHistoryOf(m)
 			}
 			if m != nil && (!n.Up || n.Fenced != "" || n.Epoch != status.Epoch) {

@@ -158,7 +158,7 @@ func (k *Keeper) answer(ctx context.Context, from cluster.Node, req request) rep
 	case from.State == cluster.Removed:
 		err = recantpb.Invalidf("node %s has been removed from the cluster", from.Name)
 	case req.Op == opCompare:
-		r.Chains = k.chainsAt(req.Points)
+		r.Chains, err = k.chainsAt(req.Points), k.checkDriver(from, req)
 	default:
 		err = k.inTurn(func() (err error) { r.Report, err = k.obey(req); return err })
 	}

@@ -54,7 +54,7 @@ func (k *Keeper) Compare(ctx context.Context, reports []recovery.Report) error {
 			}
 		}
 		asks.Go(func() error {
-			r, err := k.askNode(ctx, report.Node, request{Op: opCompare, Points: points})
+			r, err := k.askNode(ctx, report.Node, request{Op: opCompare, Points: points, Nonce: uint64(cluster.Supported.Newest)})
 			chains[i] = r.Chains[:min(len(r.Chains), len(points))]
 			return err
 		})
@@ -63,6 +63,17 @@ func (k *Keeper) Compare(ctx context.Context, reports []recovery.Report) error {
 		return err
 	}
 	return firstDifference(layout, reports, asked, chains)
+}
+
+// checkDriver refuses a plan that an earlier build makes, as that may lose writes on mixed builds.
+//
+// A driver compares just the nodes that its plan lists, both before it freezes them and before it commits. To refuse it a report
+// would have this node left out and fenced. Release 0.3.0 takes no request with a new field, so the nonce has the driver's newest format.
+func (k *Keeper) checkDriver(driver cluster.Node, compare request) error {
+	if compare.Nonce >= uint64(cluster.Supported.Newest) {
+		return nil
+	}
+	return recantpb.Invalidf("%s runs an earlier release, so it cannot lead this recovery; ask %s, or upgrade %[1]s", driver.Name, k.Layout().Node(k.Host.Self).Name)
 }
 
 // lineOf returns a group of shards, its ancestors and its descendants.

@@ -1,6 +1,8 @@
 package upgrade_test
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,6 +34,33 @@ func TestAVouchBeforeTheFinalizeEndsTheUpgrade(t *testing.T) {
 	s.awaitWhole(s.dial(s.Token), newestFormat)
 	if before, since := s.run(next, "get", "before"), s.run(next, "get", "since"); before != "1" || since != "2" {
 		t.Errorf("the records are %s and %s", before, since)
+	}
+}
+
+// Release 0.3.0 does not compare the builds, and would trace the loss differently from the upgraded node.
+func TestAnEarlierReleaseCannotLeadAnUpgradedNodeIntoALoss(t *testing.T) {
+	slow.Test(t)
+	last, next := compileRelease(t, thirdRelease), compile(t, root)
+	s := up(t, last)
+	s.run(last, "put", "before", "1")
+	s.run(last, "cluster", "status", "--wait-whole", "1m")
+	s.loseTwo(last)
+	check(s.restart("n1", next))
+	for via, refusal := range []string{"must run one release", "n2 runs an earlier release"} {
+		s.eventually("a plan is refused with: "+refusal, func() bool {
+			req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, s.Nodes[via].HTTP+"/v1/recovery/plan", strings.NewReader("{}")))
+			req.Header, req.Close = http.Header{"Authorization": {"Bearer " + s.Token}, "Content-Type": {"application/json"}}, true
+			resp, err := http.DefaultClient.Do(req)
+			if err != nil {
+				return false
+			}
+			defer resp.Body.Close()
+			reply := string(must(io.ReadAll(resp.Body)))
+			if resp.StatusCode == http.StatusOK {
+				t.Fatalf("the plan is %s", reply)
+			}
+			return strings.Contains(reply, refusal)
+		})
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
-	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	"github.com/harbor-mutual/recant/recantpb"
 )

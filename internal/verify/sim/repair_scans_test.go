@@ -60,7 +60,9 @@ func TestNoMergeKeepsATargetsValueThatARepairsScanBroughtBack(t *testing.T) {
 
 func TestARestoreGoesBackPastWhatARepairsScanBroughtBack(t *testing.T) {
 	t.Run("scan", func(t *testing.T) { restoreAfterRepairFrom(t, client.ScanRange{Prefix: "k"}) })
-	t.Run("lookup", func(t *testing.T) { restoreAfterRepairFrom(t, client.ScanRange{Prefix: "k", Field: "p", Equals: "900"}) })
+	t.Run("lookup", func(t *testing.T) {
+		restoreAfterRepairFrom(t, client.ScanRange{Prefix: "k", Field: "p", Equals: "900"})
+	})
 }
 
 func restoreAfterRepairFrom(t *testing.T, scan client.ScanRange) {

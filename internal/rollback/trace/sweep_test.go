@@ -41,11 +41,17 @@ func sweep(t *testing.T, w *world, upTo hlc.Timestamp) {
 		one := newEvents()
 		p.step = &step{events: &one, causes: map[uint32]cause{}}
 		one.fill(one.place(e.Version), e.kind, &e.Change)
+		var drawn change.Ref // the oldest tainted version from its own key's past, which for a resolve comes before any other cause
 		for _, read := range slices.Backward(reads) {
 			inSpan, _, err := p.inTaintedSpan(hashedKey(read.Key), read.Version)
-			if must(err); inSpan && w.byRef[read] != nil {
-				p.step.causes[1] = cause{key: []byte(read.Key), version: read.Version}
+			if must(err); !inSpan || w.byRef[read] == nil {
+				continue
 			}
+			if e.kind.draws() && read.Key == e.Key && read.Version < cmp.Or(drawn.Version, e.Prev) {
+				drawn = read
+			}
+			first := cmp.Or(drawn, read)
+			p.step.causes[1] = cause{key: []byte(first.Key), version: first.Version}
 		}
 		p.Source = w.groupOf(e.Key)
 		must(p.take(1, hashedKey(e.Key)))

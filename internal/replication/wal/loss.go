@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,7 +31,8 @@ func (l *Log) hasLost(groups map[cluster.GroupID]*Group, end ending) (bool, erro
 	if l.mark != nil && l.mark.lineage() == l.position.lineage && l.mark.sequence() > l.position.sequence {
 		return true, nil
 	}
-	if l.markIsOfAnother() && (l.mark.word(unslottedAt) > l.position.sequence || l.mark.outdates(groups)) {
+	held := slices.AppendSeq(slices.Clone(l.Stored), maps.Keys(groups))
+	if l.markIsOfAnother() && (l.mark.outcounts(l.position.sequence, held) || l.mark.outdates(groups)) {
 		return true, nil
 	}
 	for _, f := range end.beyond {

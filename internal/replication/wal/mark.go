@@ -18,7 +18,7 @@ import (
 //
 // It holds the frame's lineage and sequence, and a hash of the boot. That is zero where the boot is not known.
 // Releases up to 0.3.0 write no more, and leave the rest as they find it. That is the lineage and sequence again, which
-// show whether one of them has run since; the sequence that it left, until some replica takes part; and the slots of reach.go.
+// show whether one of them has run since; the sequence that it left; and the slots of reach.go.
 type bootMark struct {
 	file vfs.File
 	boot uint64
@@ -52,7 +52,7 @@ func openMark(fs vfs.FS, path, boot string) (*bootMark, error) {
 	if m.buf, err = io.ReadAll(io.NewSectionReader(file, 0, maxMarkBytes)); err == nil {
 		m.buf = append(m.buf, make([]byte, markHeaderBytes)...)
 		if m.findSlots(); m.word(repeatAt) != m.lineage() || m.word(repeatAt+8) != m.sequence() {
-			m.put(unslottedAt, m.sequence())
+			m.noteEarlierRelease()
 		}
 		_, err = file.WriteAt(append(m.buf[:m.used], make([]byte, pageBytes/2)...), 0) // finds out now if there is no room
 	}

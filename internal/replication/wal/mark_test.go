@@ -155,3 +155,32 @@ func TestAnEarlierReleasesMarkOutlastsAStartOnAnEmptyDisk(t *testing.T) {
 		}
 	}
 }
+
+// The earlier release may have run after this one, and left slots that say too little.
+func TestAnEarlierReleasesMarkOutlastsTheRefillOfSomeGroups(t *testing.T) {
+	for _, slotted := range []bool{false, true} {
+		for name, c := range map[string]struct {
+			refilled []uint64
+			frames   int
+			lost     bool
+		}{
+			"an older copy":             {[]uint64{5, 0}, 5, true},
+			"the right disk":            {[]uint64{5, 0}, 10, false},
+			"a successor, once all are": {[]uint64{5, 5}, 5, false},
+		} {
+			o := onBoot("first")
+			run{1, []uint64{1, 1}}.on(o)
+			elsewhere := onBoot("first")
+			run{10, []uint64{5, 5}}.on(elsewhere)
+			if !slotted {
+				must(0, o.MarkFS.Remove(o.MarkPath))
+			}
+			old := must(readUpTo(elsewhere.MarkFS, o.MarkPath, 0, 24))
+			must(must(o.MarkFS.OpenReadWrite(o.MarkPath, vfs.WriteCategoryUnspecified)).WriteAt(old, 0))
+			run{1, c.refilled}.on(o)
+			if o.FS = (run{c.frames, []uint64{5, 5}}).on(onBoot("elsewhere")); lostGroups(o)[1] != c.lost {
+				t.Errorf("%s, with slots %v: lost is %v", name, slotted, !c.lost)
+			}
+		}
+	}
+}

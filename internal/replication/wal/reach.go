@@ -13,8 +13,12 @@ import (
 // group, which says how far the node's replica had got when it last took part. A replica in doubt acknowledges nothing,
 // and leaves its slot alone. So a start on an empty disk neither clears an older copy nor condemns the right one.
 
-// slotBytes hold a group, and its reach.
-const slotBytes = 24
+const (
+	// slotBytes hold a group, and its reach.
+	slotBytes = 24
+	// staleSlot is set above the group's 32 bits if an earlier release has run since the slot was written.
+	staleSlot = 1 << 63
+)
 
 // reach is an entry at or after every committed one that a replica has acknowledged.
 type reach struct{ term, index uint64 }
@@ -62,7 +66,23 @@ func (m *bootMark) noteReach(r *wire.LogRecord) {
 		m.buf = append(m.buf[:at], make([]byte, slotBytes)...)
 	}
 	m.put(at, uint64(id), now.term, now.index)
-	m.put(unslottedAt, 0)
+}
+
+// noteEarlierRelease keeps the sequence of a release that wrote no slots. Any that it found may now say too little.
+func (m *bootMark) noteEarlierRelease() {
+	m.put(unslottedAt, m.sequence())
+	for _, at := range m.slots {
+		m.put(at, m.word(at)|staleSlot)
+	}
+}
+
+// outcounts reports whether an earlier release left a higher sequence than a log's, and that is all
+// the mark knows of one of the log's groups, as the node has not taken part in it since.
+func (m *bootMark) outcounts(sequence uint64, groups []cluster.GroupID) bool {
+	return m.word(unslottedAt) > sequence && slices.ContainsFunc(groups, func(id cluster.GroupID) bool {
+		at, known := m.slots[id]
+		return !known || m.word(at)&staleSlot != 0
+	})
 }
 
 // isAheadOf reports whether the node has taken part in a group beyond what a log holds.

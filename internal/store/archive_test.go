@@ -27,7 +27,9 @@ var unpaced = archive.Job{Step: noStep, Pause: func() {}}
 
 // archived is a group's log, a shelf, and an author who writes the log and lets go of nothing.
 type archived struct {
-	t *testing.T
+	// format is the members', if it is set.
+	format cluster.Format
+	t      *testing.T
 	dice
 	log    history
 	shelf  *archivetest.Memory
@@ -52,6 +54,9 @@ func newArchived(t *testing.T, seed uint64) *archived {
 
 func (a *archived) options(shelf *archivetest.Memory) Options {
 	opts := catalogued()
+	if a.format != 0 {
+		opts = inFormat(a.format, opts)
+	}
 	opts.Archive = archive.New(archive.Options{Settings: func() cluster.Archive { return cluster.Archive{Locations: []string{"/mnt/vault"}, Marker: "m"} }, Open: shelf.Open, CacheBytes: 8 << 10})
 	return opts
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/internal/store/live"
 )
@@ -62,5 +64,42 @@ func TestTheReceiverOfABadLivePartKnowsItAndMendsIt(t *testing.T) {
 		}
 		check(t, refilled.scrubLive(noStep))
 		same(t, "a part is still bad", hasBadPart(refilled), false)
+	})
+}
+
+func TestABadLivePartIsStillKnownAfterARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := newArchived(t, 1)
+		a.format = cluster.Format4
+		source, refilled := a.copyOfRotten(archivetest.Down)
+		restart := func(m *member) *member {
+			check(t, errors.Join(m.store.Checkpoint(), m.store.Close()))
+			m = a.open(m.fs)
+			a.catchUp(m)
+			return m
+		}
+		sweep := func(m *member) (err error) {
+			for range 3 {
+				time.Sleep(time.Minute)
+				err = m.sweepIfDue()
+			}
+			return err
+		}
+		refilled = restart(refilled)
+		same(t, "the receiver knows", hasBadPart(refilled), true)
+
+		check(t, source.fs.MkdirAll("/heir", 0o700))
+		requireUnavailable(t, source.Group, sweep(source))
+		check(t, source.live.files.Share("/heir"))
+		same(t, "an heir knows", must(live.Open(source.fs, "/heir"))(t).BadBelowFloor(), true)
+		source = restart(source)
+		same(t, "the source knows", hasBadPart(source), true)
+
+		a.shelf.Set(archivetest.Sound)
+		check(t, sweep(source))
+		source = restart(source)
+		check(t, source.scrubLive(noStep))
+		same(t, "a part is still bad", hasBadPart(source), false)
 	})
 }

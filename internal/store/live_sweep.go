@@ -66,6 +66,7 @@ func (g *Group) sweepIfDue() error {
 	grown := l.followed.Load() > max(l.files.Bytes()/sweepDivisor, g.partBytes())
 	loose := quiet && chain != l.tidy && l.untidyBytes+l.followed.Load() > l.files.Bytes()/10
 	bad := slices.IndexFunc(parts, func(p live.Part) bool { return p.Bad })
+	g.noteBadParts()
 
 	var err error
 	switch step := g.pacer(quiet); {

@@ -47,6 +47,8 @@ type Dir struct {
 	// opened has the numbers of the files that Open found in the list, and lastOpened is the highest.
 	opened     map[uint64]bool
 	lastOpened uint64
+	// notedBad is what the note of bad files says. It needs the turn.
+	notedBad []uint64
 	// arrived has each *file of the Arrivals that have not ended.
 	arrived sync.Map
 }
@@ -73,14 +75,15 @@ type Part struct {
 	Bad     bool
 }
 
-// Open opens the files in a folder that exists. It reads only the list. If that is missing or bad, the Dir is empty.
+// Open opens the files in a folder that exists. It reads only the list, and the note of bad files. If the list is missing or bad, the Dir is empty.
 func Open(files vfs.FS, path string) (*Dir, error) {
 	d := &Dir{fs: files, path: path, turn: make(chan struct{}, 1)}
-	stored, err := d.readList()
+	stored, err := d.readFile(listName)
 	if err != nil {
 		return nil, err
 	}
 	l := d.decodeList(stored)
+	d.recallBad(l)
 	d.opened = map[uint64]bool{}
 	for _, p := range l.parts {
 		d.opened[p.file.number], d.lastOpened = true, max(d.lastOpened, p.file.number)
@@ -112,8 +115,8 @@ func (d *Dir) RemoveStrays() error {
 	return err
 }
 
-func (d *Dir) readList() ([]byte, error) {
-	f, err := d.fs.Open(d.fs.PathJoin(d.path, listName))
+func (d *Dir) readFile(name string) ([]byte, error) {
+	f, err := d.fs.Open(d.fs.PathJoin(d.path, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

@@ -22,5 +22,10 @@ func (d *Dir) Share(path string) error {
 			return err
 		}
 	}
+	if len(d.notedBad) > 0 {
+		if err := d.writeBad(path, d.notedBad); err != nil {
+			return err
+		}
+	}
 	return durable.Replace(d.fs, d.fs.PathJoin(path, listName), l.encode())
 }

@@ -162,3 +162,18 @@ func BenchmarkManySegments(b *testing.B) {
 	b.ReportMetric(reading.Seconds()*1000/float64(b.N), "past-read-µs")
 	b.ReportMetric(held, "heap-MB")
 }
+
+// This is verify's check. The entries of segments that have left the disk are never read again, so it leaves those out.
+func TestACheckOfTheFilesNoticesHarmToTheCatalogOfAnOpenStore(t *testing.T) {
+	t.Parallel()
+	for name, harm := range harms {
+		d, disk, h := newDice(7), newDisk(t), newHistory()
+		g := openStore(t, disk, catalogued()).Group(testGroups[0])
+		for w := g.NewWriter(); len(h) < 100; h.catchUp(t, g) {
+			d.propose(t, w, &h)
+		}
+		check(t, errors.Join(g.store.Checkpoint(), g.CheckStored(Range{UpTo: hlc.Max}, noStep)))
+		harm(t, d, disk, path.Join(g.dir, "data-list-0.cat"))
+		same(t, name+" is damage", errors.Is(g.CheckStored(Range{UpTo: hlc.Max}, noStep), ErrDamaged), true)
+	}
+}

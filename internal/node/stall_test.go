@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,9 +15,12 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -61,6 +65,11 @@ func startStalling(t *testing.T, suffix string) (*nodetest.Cluster, *gate) {
 			o.FS = stallingFS{vfs.Default, suffix, gate}
 		}
 	})
+	putHistoryOnDisks(t, c)
+	return c, gate
+}
+
+func putHistoryOnDisks(t *testing.T, c *nodetest.Cluster) {
 	db := c.Dial()
 	var writes []client.Write
 	for i := range 5000 {
@@ -73,7 +82,6 @@ func startStalling(t *testing.T, suffix string) (*nodetest.Cluster, *gate) {
 	succeed(t, err)
 	_, err = db.Evidence().Verify(t.Context(), &recantpb.VerifyRequest{Checkpoint: checkpoint.Document}) // which puts history on the disks
 	succeed(t, err)
-	return c, gate
 }
 
 func audit(t *testing.T, c *nodetest.Cluster, conn *grpc.ClientConn, patience time.Duration) (*recantpb.AuditResponse, error) {
@@ -96,23 +104,84 @@ func TestAnAuditLeavesAReadThatHangs(t *testing.T) {
 	})
 }
 
+// leads returns a test that all shards serve, and that n1 leads some or none.
+func leads(t *testing.T, c *nodetest.Cluster, want bool) func() bool {
+	service := c.Dial().Service()
+	return func() bool {
+		got, err := service.Status(t.Context(), &recantpb.StatusRequest{})
+		return err == nil && got.ShardsAvailable == got.Shards &&
+			slices.ContainsFunc(got.Groups, func(g *recantpb.GroupStatus) bool { return g.Leader == "n1" }) == want
+	}
+}
+
 func TestANodeWhoseDiskStallsLeavesItsWorkToOthers(t *testing.T) {
 	c, gate := startStalling(t, "")
-	service := c.Dial().Service()
-	leads := func(want bool) func() bool {
-		return func() bool {
-			got, err := service.Status(t.Context(), &recantpb.StatusRequest{})
-			return err == nil && got.ShardsAvailable == got.Shards &&
-				slices.ContainsFunc(got.Groups, func(g *recantpb.GroupStatus) bool { return g.Leader == "n1" }) == want
-		}
-	}
-	eventually(t, "n1 to lead", leads(true))
+	eventually(t, "n1 to lead", leads(t, c, true))
 	gate.Lock()
 	defer gate.Unlock()
-	eventually(t, "n1 to hand over", leads(false))
+	eventually(t, "n1 to hand over", leads(t, c, false))
 
 	page, err := audit(t, c, c.Conn(t, 0), time.Minute)
 	if err != nil || len(page.Changes) != 10 {
 		t.Errorf("an audit through n1 gave %v, %v", page, err)
+	}
+}
+
+// plainFS hides its segments' descriptors, so that every read of them goes through ReadAt.
+type plainFS struct{ vfs.FS }
+
+func (fs plainFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".seg") {
+		return file, err
+	}
+	return plainFile{file}, nil
+}
+
+type plainFile struct{ vfs.File }
+
+func (plainFile) Fd() uintptr { return vfs.InvalidFd }
+
+func TestAGetLeavesAReadThatHangs(t *testing.T) {
+	slow.Test(t)
+	var broken error
+	for try := 0; try < 5 && broken == nil; try++ { // on a busy machine n1 may lose its groups before the call arrives
+		t.Run("", func(t *testing.T) { broken = getAsTheDiskHangs(t) })
+	}
+	knownbug.Shows(t, "get-waits-for-hung-disk", broken)
+}
+
+func getAsTheDiskHangs(t *testing.T) error {
+	segments, label := new(gate), new(gate)
+	c := nodetest.StartWith(t, 3, node.Init, func(o *node.Options) {
+		if strings.HasSuffix(o.Dir, "n1") {
+			o.FS = stallingFS{stallingFS{plainFS{vfs.Default}, ".seg", segments}, store.LabelFile, label}
+		}
+	})
+	get := &recantpb.GetRequest{}
+	for i := range 200 {
+		get.Keys = append(get.Keys, fmt.Sprint("policy/", i))
+	}
+	putHistoryOnDisks(t, c)
+	c.Restart(0) // which empties its caches
+	c.AwaitReady(0)
+	eventually(t, "n1 to lead", leads(t, c, true))
+
+	segments.Lock()
+	defer segments.Unlock()
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.Token)
+	first, before, stalled := make(chan error, 1), segments.reads.Load(), recantpb.NewRecantClient(c.Conn(t, 0))
+	go func() { _, err := stalled.Get(ctx, get); first <- err }()
+	eventually(t, "the call to read the disk", func() bool { return segments.reads.Load() > before })
+	label.Lock()
+	defer label.Unlock()
+	eventually(t, "n1 to hand over", leads(t, c, false))
+	_, err := recantpb.NewRecantClient(c.Conn(t, 1)).Get(ctx, get)
+	succeed(t, err)
+	select {
+	case err := <-first:
+		return err
+	case <-time.After(2 * time.Second):
+		return errors.New("the new leaders answer, and the first call still waits")
 	}
 }

@@ -9,4 +9,4 @@ It was one of two paths that remained of [recent-rollback-waits-for-archive](rec
 - **Second fix:** From format 4, a merge or a restore notes in its row that what it read is on its line, and which of those versions has its value. A line never changes, so later reviews go by that (shortcuts.go). To skip the check could have offered a merge that brings back a bad value.
 - **Cost:** 8 bytes for each merge and restore.
 - **Left:** The merge still waits where no note holds: for a resolve from before the finalize, one that a later resolve by the same rollback followed, a write with `resolves` that declares an archived version of its own key, and most cases in which either rollback undoes reverts.
-- **Test:** `TestARecentConflictOverAnOldResolveCanBeMerged` and its neighbours, in internal/verify/sim. `TestAResolveOfAnOldConflictHidesNoRecentOne` has format 3. A build that also followed history agreed with all 259 notes that it met in the specification's random resolves.
+- **Test:** `TestARecentConflictOverAnOldResolveCanBeMerged` and its neighbours, in internal/verify/sim. `TestAResolveOfAnOldConflictHidesNoRecentOne` has format 3. `TestARecentConflictOverAWriteThatResolvedAnOldOneCanBeMerged` shows what is left, and is expected to fail. A build that also followed history agreed with all 259 notes that it met in the specification's random resolves.

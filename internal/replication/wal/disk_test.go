@@ -2,12 +2,16 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -40,4 +44,27 @@ func TestReusedFilesOnTheDiskAreReadAndReplayedWhole(t *testing.T) {
 		}
 	}
 	must(0, l.Close())
+}
+
+// A frame with a bad checksum has that outcome, and the node then catches up from its peers.
+func TestALogWithABadSectorOpensAsOneThatHasLostSomething(t *testing.T) {
+	o := onBoot("first")
+	l, _, err := Open(o)
+	must(0, err)
+	for index := range uint64(50) {
+		add(t, l, index+1, 1)
+	}
+	bad := l.path(l.current().number, logSuffix)
+	must(0, l.Close())
+	o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == bad && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	_, groups, err := Open(o)
+	if err == nil && !groups[7].State.Lost || err != nil && !errors.Is(err, syscall.EIO) {
+		t.Fatalf("it holds %v, and the error is %v", groups, err)
+	}
+	knownbug.Shows(t, "unreadable-log-stops-node", err)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -163,5 +164,39 @@ func TestARestoreOfAnOldValueStillForbidsAMergeWithoutTheArchive(t *testing.T) {
 		if why := demand(s, api.GetConflict, &recantpb.GetConflictRequest{Id: id, Key: "home"}).NoMerge; !strings.Contains(why, "replaced the whole record") {
 			t.Errorf("the detail says %q", why)
 		}
+	})
+}
+
+func TestARecentConflictOverAWriteThatResolvedAnOldOneCanBeMerged(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, archiveShape(), func(s *scenario) {
+		s.create("home")
+		read := s.patch("bob", "", "home", `{"z":1}`)
+		s.patch("fix-1", "", "home", `{"p":1}`)
+		s.patch("ann", "", "home", `{"q":1}`)
+		old := s.undo("fix-1")
+		s.awaitRollback(old)
+		vault := s.age(30 * time.Second)
+		head := s.patch("fix-2", "", "home", `{"r":1}`)
+		answer(s, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{{
+			Op: recantpb.Op_OP_PUT, Key: "home", Value: []byte(`{"q":1,"r":1,"z":1}`), IfVersion: head.Version, Resolves: old,
+			Reads: []*recantpb.Ref{{Key: "home", Version: read.Version}},
+		}}})
+		vault.Set(archivetest.Down)
+		s.emptyCaches()
+		get := &recantpb.GetConflictRequest{Id: s.undo("fix-2"), Key: "home"}
+		s.awaitRollback(get.Id)
+		var broken error
+		if why := demand(s, api.GetConflict, get).NoMerge; strings.Contains(why, "archive") {
+			broken = errors.New(why)
+		}
+		knownbug.Shows(s.t, "old-resolve-hides-recent-conflict", broken)
+		vault.Set(archivetest.Sound)
+		s.await(func() (err error) {
+			if d := demand(s, api.GetConflict, get); d.Merged == nil {
+				err = fmt.Errorf("with the archive back, the detail is %v", d)
+			}
+			return err
+		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
@@ -83,6 +84,11 @@ func TestAConflictOverArchivedChangesThatWereBroughtBackIsShownWithoutThem(t *te
 		if d := answer(s, api.GetConflict, req); d.NoMerge != review.NeedsArchive || !slices.Contains(d.Actors, review.Unread) {
 			t.Errorf("without the archive, the detail has the actors %q, and says %q", d.Actors, d.NoMerge)
 		}
+		_, err := call(s.machines[1], api.GroupConflicts, &recantpb.GroupConflictsRequest{Id: req.Id, Filter: &recantpb.ConflictFilter{Actors: []string{"bob"}}})
+		if err != nil && !namesArchive(err) {
+			t.Errorf("a filter by actor gave %v", err)
+		}
+		knownbug.Shows(s.t, "recent-overtaken-conflict-needs-archive", err)
 		vault.Set(archivetest.Sound)
 		s.await(func() (err error) {
 			if d := answer(s, api.GetConflict, req); !slices.Equal(d.Actors, []string{"bob"}) || d.MoreLinked {

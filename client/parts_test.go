@@ -76,3 +76,72 @@ func TestANodeRefusesAPutThatDeclaresOnlyAQuerysPart(t *testing.T) {
 		wantCode(t, saveError(c.Put(ctx, w)), 0)
 	}
 }
+
+// A page at a transaction's commit time shows versions that are later than the page.
+func TestAPutIsJudgedByWhatAPageShowedOfATransaction(t *testing.T) {
+	t.Parallel()
+	const key = "policy/2"
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	saves := map[string]func(client.Write) error{
+		"put": func(w client.Write) error { return saveError(c.Put(ctx, w)) },
+		"transaction": func(w client.Write) error {
+			_, err := c.Commit(ctx, client.Transaction{Writes: []client.Write{w}})
+			return err
+		},
+	}
+	for name, save := range saves {
+		t.Run(name, func(t *testing.T) {
+			before := mustPut(t, c, key, `{"a":1}`)
+			older, err := c.Get(ctx, key)
+			wantCode(t, err, 0)
+			reply, err := c.Service().Transact(ctx, &recantpb.TransactRequest{Writes: []*recantpb.Write{
+				{Op: recantpb.Op_OP_PUT, Key: "policy/1", Value: []byte("1"), Overwrite: true},
+				{Op: recantpb.Op_OP_PUT, Key: key, Value: []byte(`{"a":1,"b":1}`), Overwrite: true},
+			}})
+			wantCode(t, err, 0)
+			commit, version := client.Version(reply.Results[0].Version), client.Version(reply.Results[1].Version)
+			page := func(at, shows client.Version, fields ...string) client.ReadSet {
+				page, err := c.ScanPage(ctx, client.ScanQuery{Prefix: key, AsOf: at, Fields: fields})
+				if wantCode(t, err, 0); at >= version || page.Records[0].Version != shows {
+					t.Fatalf("the page at %v should be before %v, and show %v: %v", at, version, shows, page.Records)
+				}
+				return page.ReadSet()
+			}
+			put := func(sets ...client.ReadSet) error {
+				return save(client.Write{Op: client.OpPut, Key: key, Value: []byte(`{"a":2}`), IfVersion: version, ReadSets: sets})
+			}
+			part, err := c.Fields("a").Get(ctx, key)
+			wantCode(t, err, 0)
+			wantCode(t, put(page(commit-1, before), client.ReadSetOf(part)), client.CodeInvalid)
+			wantCode(t, put(page(commit-1, before), page(commit, version, "a")), client.CodeInvalid)
+			wantCode(t, put(client.ReadSetOf(older), page(commit, version, "a")), client.CodeInvalid)
+			wantCode(t, put(page(commit, version), client.ReadSetOf(part)), 0)
+			// These pass the check, and find that the record has moved on.
+			wantCode(t, put(page(commit, version), page(commit, version, "a")), client.CodeVersionMismatch)
+			wantCode(t, put(client.ReadSetOf(older), page(commit-1, before, "a")), client.CodeVersionMismatch)
+		})
+	}
+}
+
+func TestAnOwnPatchDoesNotMakeUpForAPartialPage(t *testing.T) {
+	t.Parallel()
+	const key = "policy/1"
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	mustPut(t, c, key, `{"a":1}`)
+	older, olderErr := c.Get(ctx, key)
+	shown := mustPut(t, c, key, `{"a":1,"b":1}`)
+	whole, wholeErr := c.Get(ctx, key)
+	_, indexErr := c.CreateIndex(ctx, "by-a", "policy/", "a")
+	scan, scanErr := c.ScanPage(ctx, client.ScanQuery{Prefix: "policy/", Fields: []string{"a"}})
+	query, queryErr := c.QueryPage(ctx, client.Query{Index: "by-a", Equals: 1, Fields: []string{"a"}})
+	version, err := c.Patch(ctx, client.Write{Key: key, Value: []byte(`{"c":1}`), IfVersion: shown})
+	wantCode(t, cmp.Or(olderErr, wholeErr, indexErr, scanErr, queryErr, err), 0)
+	for _, page := range []client.Snapshot{scan, query} {
+		put := func(read client.Record) (client.Version, error) {
+			return c.Put(ctx, client.Write{Key: key, Value: read.Value, IfVersion: version, ReadSets: []client.ReadSet{client.ReadSetOf(read), page.ReadSet()}})
+		}
+		wantCode(t, saveError(put(older)), client.CodeInvalid)
+		version, err = put(whole)
+		wantCode(t, err, 0)
+	}
+}

@@ -32,5 +32,6 @@ func (g Grant) CheckWrite(w *recantpb.Write) error {
 	if !hasResolves(w) && !g.claims.Has(auth.Writer) {
 		return forbiddenf("a write without resolves needs the writer role")
 	}
-	return Caller{claims: g.claims}.prepare(w)
+	_, err := Caller{claims: g.claims}.prepare(w)
+	return err
 }

@@ -42,9 +42,10 @@ func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.Tran
 		}
 		all, newest := req.Transactions, make([]hlc.Timestamp, len(req.Transactions))
 		refusals := batch{writes: make([]*recantpb.Write, len(all))}
+		var doubts putsInDoubt
 		for i, t := range all {
 			var refusal error
-			if newest[i], refusal = c.prepareTransaction(t); refusal != nil {
+			if newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) }); refusal != nil {
 				refusals.refuseIf(i, refusal)
 				if err := c.Ticket.HoldRows(refusals.refusalBytes); err != nil {
 					return nil, err
@@ -58,6 +59,7 @@ func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.Tran
 				refusals.refuseIf(i, about("reads", s.deps.Clock.Admit(waiting, newest[i])))
 			}
 		}
+		s.decidePuts(ctx, doubts, &refusals)
 		for i := range refusals.refused {
 			all[i] = nil
 		}
@@ -96,7 +98,7 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 
 // prepareTransaction does to each write what prepare does, and gives it the transaction's run and reason. What one write
 // declares, all do: each gets all the scans, and t.Reads all the reads. It returns the newest version among those.
-func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Timestamp, _ error) {
+func (c Caller) prepareTransaction(t *recantpb.TransactRequest, leaveOpen func([]readset.Doubt)) (newest hlc.Timestamp, _ error) {
 	shared := recantpb.Write{Reads: t.Reads, Scans: t.Scans, ReadSets: t.ReadSets}
 	if err := cmp.Or(
 		require(t.Items() > 0, "a transaction needs a write or a check"),
@@ -106,7 +108,8 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest) (newest hlc.Time
 	); err != nil {
 		return 0, err
 	}
-	onPart := readset.CheckPuts(append(slices.Clip(t.Writes), &shared)...)
+	doubts, onPart := readset.CheckPuts(append(slices.Clip(t.Writes), &shared)...)
+	leaveOpen(doubts)
 	if err := cmp.Or(c.prepareReads(&shared), onPart); err != nil {
 		return 0, err
 	}

@@ -29,8 +29,10 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			return nil, err
 		}
 		by, b := c.author().Sending(req.Writes), batch{writes: req.Writes}
+		var doubts putsInDoubt
 		for i, w := range b.writes {
-			if refusal := c.prepare(w); refusal != nil {
+			open, refusal := c.prepare(w)
+			if doubts = doubts.with(i, open); refusal != nil {
 				b.refuseIf(i, refusal)
 				if err := c.Ticket.HoldRows(b.refusalBytes); err != nil {
 					return nil, err
@@ -38,6 +40,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			}
 		}
 		s.admitReads(ctx, &b)
+		s.decidePuts(ctx, doubts, &b)
 		s.examineWrites(ctx, c, &b)
 		b.keepOrder()
 		results := s.deps.Records.Write(ctx, by, b.writes)
@@ -112,9 +115,9 @@ func checkBatch(writes []*recantpb.Write) error {
 }
 
 // prepare checks a write, expands its read sets, names its actor and compacts its value.
-func (c Caller) prepare(w *recantpb.Write) error {
-	onPart := readset.CheckPuts(w)
-	return cmp.Or(c.prepareMember(w), onPart)
+func (c Caller) prepare(w *recantpb.Write) ([]readset.Doubt, error) {
+	doubts, onPart := readset.CheckPuts(w)
+	return doubts, cmp.Or(c.prepareMember(w), onPart)
 }
 
 // prepareMember is prepare, less what a transaction checks of all its writes together.

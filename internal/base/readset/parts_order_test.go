@@ -16,7 +16,11 @@ func TestAnOlderWholeReadDoesNotMakeUpForAPage(t *testing.T) {
 				{Scans: []*recantpb.ScanRange{{Prefix: "policy/", AsOf: version}}},
 			} {
 				w.Op, w.Key, w.IfVersion, w.ReadSets = recantpb.Op_OP_PUT, key, newer, []string{part}
-				if err := CheckPuts(w); (err != nil) != (version == older) {
+				doubts, err := CheckPuts(w)
+				for _, d := range doubts {
+					err = d.Check(map[uint64]uint64{older: older})
+				}
+				if (err != nil) != (version == older) {
 					t.Errorf("%v gave %v", w, err)
 				}
 			}

@@ -1,0 +1,64 @@
+package service
+
+import (
+	"context"
+
+	"github.com/harbor-mutual/recant/internal/base/readset"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// putInDoubt may be built on a part of its record. Only history can tell.
+type putInDoubt struct {
+	readset.Doubt
+	item      int
+	versionAt map[uint64]uint64
+}
+
+type putsInDoubt []putInDoubt
+
+func (p putsInDoubt) with(item int, doubts []readset.Doubt) putsInDoubt {
+	for _, d := range doubts {
+		p = append(p, putInDoubt{d, item, map[uint64]uint64{}})
+	}
+	return p
+}
+
+// decidePuts looks up what the pages showed, with one read for each moment, and refuses the items that would drop fields.
+func (s *Service) decidePuts(ctx context.Context, puts putsInDoubt, b *batch) {
+	if len(puts) == 0 {
+		return
+	}
+	refuse := func(p putInDoubt, err error) {
+		if b.refused[p.item] == nil {
+			b.refuseIf(p.item, err)
+		}
+	}
+	asking := map[uint64]putsInDoubt{}
+	for _, p := range puts {
+		if b.refused[p.item] == nil {
+			for _, at := range p.Moments() {
+				asking[at] = append(asking[at], p)
+			}
+		}
+	}
+	for at, some := range asking {
+		req := &recantpb.GetRequest{AsOf: at, NoValues: true}
+		for _, p := range some {
+			req.Keys = append(req.Keys, p.Key)
+		}
+		resp, err := s.deps.Records.Get(ctx, req)
+		for i, p := range some {
+			switch {
+			case err != nil:
+				refuse(p, about("reads", err))
+			case resp.Records[i].Error != nil:
+				refuse(p, about("reads", resp.Records[i].Error))
+			default:
+				p.versionAt[at] = resp.Records[i].Version
+			}
+		}
+	}
+	for _, p := range puts {
+		refuse(p, p.Check(p.versionAt))
+	}
+}

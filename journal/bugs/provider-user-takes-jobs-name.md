@@ -5,4 +5,4 @@
 - **Cause:** Only `admin` and `rescue` were refused.
 - **Fix:** Under such settings each node reads the subjects in the records of tokens, and refuses changes by a user who has one of those names. A reading is good for a second, and a new token is held back for longer than that. At first it was not, and a node that failed to read went on with what it had.
 - **Cost:** A person who also has a token of the cluster's own under the same name must use that until a prefix is set. Until then, these users' writes need every shard, and a token takes 1.1 s to issue. Operators' orders pass meanwhile, so that the cluster can be mended.
-- **Test:** `TestWithoutAPrefixAUserChangesNothingUnderAJobsName` and `TestWithoutAPrefixAUserChangesNothingUnderANewJobsName`, in internal/api/service.
+- **Test:** `TestWithoutAPrefixAUserChangesNothingUnderAJobsName` and `TestWithoutAPrefixAUserChangesNothingUnderANewJobsName`, in internal/api/service. The second has one node issue the token and another check the user. With one node for both, it passed without the fix.

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -35,21 +36,26 @@ func TestWithoutAPrefixAUserChangesNothingUnderAJobsName(t *testing.T) {
 
 func TestWithoutAPrefixAUserChangesNothingUnderANewJobsName(t *testing.T) {
 	var tokens []*pb.Change
-	r := (&renaming{t: t}).over(func(_ context.Context, req proto.Message) (proto.Message, error) {
+	records := func(_ context.Context, req proto.Message) (proto.Message, error) {
 		if audit, is := req.(*pb.AuditRequest); is && audit.Prefix == auth.TokenKeyPrefix {
 			return &pb.AuditResponse{Changes: tokens}, nil
 		}
+		if write, is := req.(*pb.WriteRequest); is && strings.HasPrefix(write.Writes[0].Key, auth.TokenKeyPrefix) {
+			tokens = append(tokens, &pb.Change{Key: write.Writes[0].Key, Value: write.Writes[0].Value})
+		}
 		return nil, nil
-	})
-	r.name("", "sub")
+	}
+	// Two nodes, since the one that issues a token might simply remember its subject.
+	issuer, other := (&renaming{t: t}).over(records), (&renaming{t: t}).over(records)
+	issuer.name("", "sub")
+	other.name("", "sub")
+	ann, namesake := issuer.caller(userOf(issuer.idp, "ann")), other.caller(userOf(other.idp, "billing"))
 	change := func() pb.Code {
-		_, err := r.Service.SetSuspension(t.Context(), r.caller(userOf(r.idp, "billing")), &pb.SetSuspensionRequest{Actor: "job", Suspended: true})
+		_, err := other.Service.SetSuspension(t.Context(), namesake, &pb.SetSuspensionRequest{Actor: "job", Suspended: true})
 		return pb.CodeOf(err)
 	}
 	wantEqual(t, change(), ok) // it makes the node look
-	// The node that issues a token learns its subject as the others do.
-	tokens = []*pb.Change{{Key: auth.TokenKeyPrefix + "1", Value: []byte(`{"subject":"billing"}`)}}
-	_, err := r.Service.IssueToken(t.Context(), r.caller(userOf(r.idp, "ann")), &pb.IssueTokenRequest{Subject: "billing", Roles: []string{"writer"}})
+	_, err := issuer.Service.IssueToken(t.Context(), ann, &pb.IssueTokenRequest{Subject: "billing", Roles: []string{"writer"}})
 	wantEqual(t, pb.CodeOf(err), ok)
 	wantEqual(t, change(), pb.Code_CODE_FORBIDDEN)
 }

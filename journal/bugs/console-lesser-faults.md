@@ -11,7 +11,7 @@
 | A paused rollback offered resolves that it would refuse | They are disabled, with the reason |
 | A cancelled job did not say what was left | It counts what its filter still has open |
 | A hint asked for a list of changes, which the form lacks | It names the form's fields |
-| Keys on several lines with commas were refused as a table | They are keys if they differ only in their digits, which a header never does |
+| Keys on several lines with commas were refused as a table | They were made keys if they differed only in their digits. That [was a mistake](console-takes-pasted-amounts-for-keys.md), and they are refused again |
 | A token limited to prefixes landed on an error | Searches begin with its first prefix |
 
 - **Test:** guidance_test.go in internal/api/console, for all but the hint.

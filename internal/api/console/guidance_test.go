@@ -73,7 +73,7 @@ func TestALimitedTokenLandsOnItsOwnKeys(t *testing.T) {
 	grant := object{"subject": "ann", "roles": []string{"auditor", "reader"}, "prefixes": []string{"policy/"}}
 	b.visit(console.SignInURL(s.url, call[struct{ Token string }](s, "POST", "/v1/tokens", grant).Token))
 	b.see(policyKey(0), "Oldest first")
-	b.paste("key", fmt.Sprintf("%s, %s\n%s, %s", policyKey(0), policyKey(1), policyKey(2), policyKey(3)))
+	b.paste("key", fmt.Sprintf("%s, %s, %s, %s", policyKey(0), policyKey(1), policyKey(2), policyKey(3)))
 	b.press("Search")
 	b.see("The list has 4 keys")
 	b.open("records")

@@ -86,6 +86,29 @@ func TestAuditOfAListOfKeys(t *testing.T) {
 	b.see("A key template needs a list of keys")
 }
 
+func TestAPasteThatMayBeATableOrOneNumberIsNotSplitIntoKeys(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	s.create("1", "500", "1001")
+	s.signIn(b, "internal-audit", "auditor")
+	for pasted, answer := range map[string]string{
+		"1001\t500\n1002\t600\n": "may be several cells",
+		"p/1, p/2\np/3, p/4":     "may be several cells",
+		"1,001\n1,002\n":         "may be several cells",
+		"1,001\n":                "may be several cells",
+		"7; 12,345,678":          "may be several cells",
+		"1,23457E+11":            "1,23457E+11",
+	} {
+		b.paste("key", `1001,500, 1;"1,001"`)
+		b.press("Search")
+		b.see("The list has 4 keys")
+		b.await("the last refusal to go", func() bool { return !eval[bool](b, `document.body.innerText.includes('was refused')`) })
+		b.paste("key", pasted)
+		b.press("Search")
+		b.see("The request was refused", answer)
+	}
+}
+
 func TestTheLongestListOfKeys(t *testing.T) {
 	slow.Test(t)
 	b, s := open(t)

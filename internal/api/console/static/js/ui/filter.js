@@ -26,12 +26,14 @@ const sameKeys = (a, b) => JSON.stringify([a.list, a.key ?? []]) === JSON.string
 /** Keys as text that reads back as the same keys. */
 const listText = (keys) => (keys.every((key) => /^\w[\w/.:@-]*$/.test(key) && !/^key$/i.test(key)) ? keys.join('\n') : JSON.stringify(keys));
 
-/** A single line cannot be a table, so its cells are the keys. So are cells that differ only in their digits. */
+/** A comma that may be inside one number: 1,001, or a rounded 1,23457E+11. */
+const NUMBER_WITH_COMMA = /(^|[\s;])\d{1,3}(,\d{3})+,?($|[\s;])|\d,\d+E\+/i;
+
+/** The cells of a single line are the keys. Several lines may be a table with no header, so the node judges those. */
 function typedList(text) {
   const typed = text.trim();
-  const cells = typed.match(/("[^"]*"|[^,;\t\n"])+/g) ?? [];
-  const shapes = new Set(cells.map((cell) => cell.trim().replace(/\d+/g, '0')).filter(Boolean));
-  const areKeys = !/^[[{]/.test(typed) && /^([^"]|"[^"]*")*$/.test(typed) && (!typed.includes('\n') || shapes.size === 1);
+  const cells = typed.match(/("[^"]*"|[^,;\t"])+/g) ?? [];
+  const areKeys = !/^[[{]|\n/.test(typed) && /^([^"]|"[^"]*")*$/.test(typed) && !NUMBER_WITH_COMMA.test(typed.replace(/"[^"]*"/g, '""'));
   return new Blob([areKeys ? cells.join('\n') : text]);
 }
 

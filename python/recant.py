@@ -168,6 +168,8 @@ class _Part(dict):
     """Some fields of the record that key names. To put them back would drop its others."""
 
     key: str | None = None
+    #: No value was asked for. A part is empty too if the record lacks the fields that were.
+    bare: bool = False
 
     def copy(self) -> _Part:
         return copy.copy(self)
@@ -201,7 +203,7 @@ class Record:
         value, partial = row.get("value"), row.get("partial", False) if values else not row.get("absent")
         if partial:
             value = _Part(value or {})
-            value.key = row["key"]
+            value.key, value.bare = row["key"], not values
         return cls(row["key"], row.get("version"), row.get("actor"), value, partial or "value" in row,
                    tuple(row.get("open_conflicts", ())), row.get("read_set"), partial)
 
@@ -1021,7 +1023,7 @@ class _View:
         if record.exists:
             shown = self.part if record.partial else self.whole
             # Any whole value may be put over a bare version, as when an old one is restored.
-            shown[record.key] = max(shown.get(record.key, ""), "0" if record.partial and not record.value else record.version)
+            shown[record.key] = max(shown.get(record.key, ""), "0" if record.partial and record.value.bare else record.version)
 
     def state(self, key: str) -> _KeyState:
         """Return what a save of a key must find."""

@@ -137,8 +137,9 @@ class Calm(WithClient):
             edit.read(["parted/1"], **present)
             edit.put("parted/1", value)
 
-        with self.assertRaisesRegex(recant.Error, "only a part"):
-            self.client.edit(lambda edit: put_back(edit, fields=["n"]))
+        for field in "n", "missing":
+            with self.assertRaisesRegex(recant.Error, "only a part"):
+                self.client.edit(lambda edit: put_back(edit, fields=[field]))
         self.client.edit(lambda edit: put_back(edit, values=False))
 
     def test_a_transaction_settles_a_record_that_stays_deleted(self):

@@ -2,10 +2,13 @@ package intake
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 )
+
+var dashes = regexp.MustCompile(`^:?-+:?$`)
 
 // rowAbove returns a line above the header that fits it, and has a key like a row's. Sorting a file leaves those.
 func (h header) rowAbove(row tableRow) (tableRow, bool) {
@@ -31,6 +34,11 @@ func (h header) errAboveHeader(title tableRow) error {
 
 func (c cell) onlyWords() bool {
 	return !strings.ContainsFunc(c.text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsSpace(r) })
+}
+
+// onlyDashes reports whether a row is like the line that sqlcmd or Markdown draws under a header.
+func (row tableRow) onlyDashes() bool {
+	return !slices.ContainsFunc(row.cells, func(c cell) bool { return c.quoted || !c.blank() && !dashes.MatchString(c.text) })
 }
 
 // says reports whether a cell is a column's name, in any letter case and spacing.

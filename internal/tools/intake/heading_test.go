@@ -50,3 +50,31 @@ func TestALabelAboveTheHeaderIsATitle(t *testing.T) {
 		{"C:,system\ndrive,use\nD:,data\n", Options{Key: "drive"}, []string{`stop: invalid: line 1: "C:" is above the header`}},
 	})
 }
+
+func TestATabDividesCellsUnderOneName(t *testing.T) {
+	for _, file := range []string{"\tid\n0\t1001\n", "\tid\n0\t\n", "id\t\n1001\tcheck this\n", "\"id\"\t\n1001\tx\n", "id\n1001\tx\n"} {
+		checkReadings(t, []reading{{file, Options{Key: "id"}, []string{"2 invalid: "}}})
+		if keys, err := Keys(strings.NewReader(file), KeyOptions{Template: "p/{id}"}); err == nil {
+			t.Errorf("%q gave the keys %q", file, keys)
+		}
+	}
+	checkReadings(t, []reading{
+		{"id\t\n1001\t\na,b\t\n", Options{Key: "id"}, []string{"2 1001 ", "3 a,b "}},
+		{"id\n\t1001\t\n\"a\tb\"\n", Options{Key: "id"}, []string{"2 1001 ", "3 a\tb "}},
+		{"id\t\t,n\n1\t,5\n", Options{Key: "id"}, []string{`2 1 {"id":"1","n":5}`}},
+	})
+}
+
+func TestALineOfDashesUnderTheHeaderIsNoRecord(t *testing.T) {
+	const dashes = "2 invalid: the row is only dashes"
+	byID := Options{Key: "id"}
+	checkReadings(t, []reading{
+		{"id,name\n--,----\n1,Ann\n", byID, []string{dashes, "3 1 "}},
+		{"| id | name |\n|:---|-----:|\n| 1 | Ann |\n", byID, []string{dashes, "3 1 "}},
+		{"id,name\n--,----\n", Options{Key: "id", Layout: Layout{AllRows: true}}, []string{"2 -- "}},
+		{"id,name\n-,Ann\n--,-\n", byID, []string{"2 - ", "3 -- "}},
+	})
+	if keys, err := Keys(strings.NewReader("key\n---\na\n"), KeyOptions{}); err == nil {
+		t.Errorf("got the keys %q", keys)
+	}
+}

@@ -24,7 +24,7 @@ type document struct {
 	unended bool
 }
 
-var jsonStart = regexp.MustCompile(`^\s*(\{\s*("|\}|$)|\[\s*([{"\]]|$))`)
+var jsonStart = regexp.MustCompile(`^\s*(\{\s*("|\}|$)|\[\s*[{"\]]|\[[-+.,\deE \t]*([\r\n]|$))`)
 
 // isJSON reports whether the file begins as JSON does. A bracket is not enough: it may open a title or a key.
 func (t text) isJSON() bool {

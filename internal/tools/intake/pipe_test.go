@@ -43,6 +43,17 @@ func TestAPipedListMustEndItsLastKey(t *testing.T) {
 	}
 }
 
+func TestAnArrayOfNumbersIsReadWholeOrRefused(t *testing.T) {
+	for _, whole := range []string{"[\n  1001,\n  1002\n]", "[1001,\r\n1002]", "[ 1001\n, 1002 ]"} {
+		for end := 1; end <= len(whole); end++ {
+			keys, err := Keys(piped(t, whole[:end]+"\n"), KeyOptions{})
+			if (err == nil) != (end == len(whole)) || err == nil && strings.Join(keys, " ") != "1001 1002" {
+				t.Errorf("%q gave %q, %v", whole[:end], keys, err)
+			}
+		}
+	}
+}
+
 func piped(t *testing.T, text string) io.Reader {
 	r, w, errPipe := os.Pipe()
 	_, err := w.WriteString(text)

@@ -87,6 +87,7 @@ func (t text) findHeader(layout *Layout, wanted []string) (header, bool) {
 		}
 	}
 	for ; line <= last && len(rest) > 0; skipLine() {
+		_, text, _ := splitLine(rest, true)
 		for _, separator := range []byte(separators) {
 			row, err := newCSVReader(bytes.NewReader(rest), separator).read()
 			if err != nil || row.err != nil {
@@ -99,7 +100,9 @@ func (t text) findHeader(layout *Layout, wanted []string) (header, bool) {
 			for _, name := range wanted {
 				h.keyColumns = append(h.keyColumns, h.column(name))
 			}
-			if !slices.Contains(h.keyColumns, -1) {
+			// A tab beside a lone name marks a nameless column, and any other separator trims it away.
+			hidesTab := separator != '\t' && len(h.names) == 1 && bytes.ContainsRune(text, '\t')
+			if !slices.Contains(h.keyColumns, -1) && !hidesTab {
 				return h, true
 			}
 			row.line = line
@@ -138,6 +141,10 @@ func (t text) rows(h header) iter.Seq2[tableRow, error] {
 				row.err = t.badBytes
 			case oneColumn && !row.cells[0].quoted && strings.Contains(row.cells[0].text, mark):
 				row.err = errRunTogether(row.cells[0].text)
+			case len(h.names) == 1 && !row.cells[0].quoted && strings.Contains(row.cells[0].text, "\t"):
+				row.err = recantpb.Invalidf("%.60q may be several cells, and only one column has a name; a cell that holds a tab needs quotes", row.cells[0].text)
+			case !layout.AllRows && !page.begun && row.onlyDashes():
+				row.err = h.ambiguous("if it is a record", "--all-rows", "the row is only dashes, like a line under the header; remove it")
 			case row.err == nil:
 				row.err = h.fits(row.cells)
 			}

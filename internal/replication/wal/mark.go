@@ -18,7 +18,8 @@ import (
 //
 // It holds the frame's lineage and sequence, and a hash of the boot. That is zero where the boot is not known.
 // Releases up to 0.3.0 write no more, and leave the rest as they find it. That is the lineage and sequence again, which
-// show whether one of them has run since; the sequence that it left; and the slots of reach.go.
+// show whether one of them has run since; the sequence that it left; the position of the last log to take part; and the
+// slots of reach.go.
 type bootMark struct {
 	file vfs.File
 	boot uint64
@@ -26,11 +27,13 @@ type bootMark struct {
 	buf   []byte
 	used  int
 	slots map[cluster.GroupID]int
+	// follows says that the open log is the last to have taken part, though it may be in doubt now.
+	follows bool
 }
 
 const (
-	bootAt, repeatAt, unslottedAt, markHeaderBytes = 16, 24, 40, 48
-	maxMarkBytes                                   = markHeaderBytes + slotBytes*int64(cluster.MaxGroups)
+	bootAt, repeatAt, unslottedAt, lastAt, markHeaderBytes = 16, 24, 40, 48, 64
+	maxMarkBytes                                           = markHeaderBytes + slotBytes*int64(cluster.MaxGroups)
 )
 
 // errMarkHeld stops a start. The mark would speak for a copy of a hung node's folder, and both would run as one incarnation.
@@ -68,6 +71,11 @@ func (m *bootMark) vouchesFor(p position) bool {
 	return sequence != 0 && lineage == p.lineage && sequence <= p.sequence && (boot == 0 || boot == m.boot)
 }
 
+// meet is given the end of the log that is being opened.
+func (m *bootMark) meet(p position) {
+	m.follows = p.sequence != 0 && m.word(lastAt) == p.lineage && m.word(lastAt+8) <= p.sequence
+}
+
 func (m *bootMark) lineage() uint64  { return m.word(0) }
 func (m *bootMark) sequence() uint64 { return m.word(8) }
 
@@ -76,6 +84,9 @@ func (m *bootMark) set(p position, records []*wire.LogRecord) error {
 		m.noteReach(r)
 	}
 	m.put(0, p.lineage, p.sequence, m.boot, p.lineage, p.sequence)
+	if m.follows {
+		m.put(lastAt, p.lineage, p.sequence)
+	}
 	_, err := m.file.WriteAt(m.buf[:m.used], 0)
 	return err
 }

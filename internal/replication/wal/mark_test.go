@@ -184,3 +184,43 @@ func TestAnEarlierReleasesMarkOutlastsTheRefillOfSomeGroups(t *testing.T) {
 		}
 	}
 }
+
+// The mark keeps the slot of a group that has split or moved, and a disk that was filled later has never heard of that.
+func TestTheLastDiskNeedNotHaveAGroupThatTheNodeHasLeft(t *testing.T) {
+	o := onBoot("first")
+	run{10, []uint64{5, 5}}.on(o)
+	right := run{3, []uint64{6}}.on(o)
+	for range 2 { // the second time it has another lineage, and has yet to take part
+		run{1, []uint64{0, 0}}.on(o)
+		if o.FS = right; lostGroups(o)[0] {
+			t.Fatal("it counts as lost")
+		}
+	}
+}
+
+func TestACopyOfTheLastDiskFromBeforeASplitIsLost(t *testing.T) {
+	o := onBoot("first")
+	o.FS = run{3, []uint64{5}}.on(o)
+	l, _, err := Open(o)
+	must(0, err)
+	before := vfs.NewMem()
+	must(vfs.Clone(o.FS, before, o.Dir, o.Dir))
+	must(0, l.Append([]*wire.LogRecord{{Group: 1, State: &wire.VoterState{Term: 5, LastIndex: 6}, Entries: []*wire.LogEntry{{Term: 5, Index: 6}}}}))
+	run{1, []uint64{0, 0}}.on(o)
+	if o.FS = before; !lostGroups(o)[0] {
+		t.Error("it passes for the last disk")
+	}
+}
+
+func TestAMarkComparesTermsBeforeIndexes(t *testing.T) {
+	for end, want := range map[reach]bool{{term: 4, index: 9}: true, {term: 6, index: 2}: false} {
+		o, other := onBoot("first"), onBoot("elsewhere")
+		run{10, []uint64{5}}.on(o)
+		l, _, err := Open(other)
+		must(0, err)
+		must(0, l.Append([]*wire.LogRecord{{State: &wire.VoterState{Term: end.term, LastIndex: end.index}, Entries: []*wire.LogEntry{{Term: end.term, Index: end.index}}}}))
+		if o.FS = other.FS; lostGroups(o)[0] != want {
+			t.Errorf("for a log that ends at %v, lost is %v", end, !want)
+		}
+	}
+}

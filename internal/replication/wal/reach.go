@@ -66,6 +66,7 @@ func (m *bootMark) noteReach(r *wire.LogRecord) {
 		m.buf = append(m.buf[:at], make([]byte, slotBytes)...)
 	}
 	m.put(at, uint64(id), now.term, now.index)
+	m.follows = true
 }
 
 // noteEarlierRelease keeps the sequence of a release that wrote no slots. Any that it found may now say too little.
@@ -100,8 +101,11 @@ func (m *bootMark) compare(id cluster.GroupID, g *Group) int {
 }
 
 // outdates reports whether a log is from before the node took part in some group. It may hold that group's parent, and all of it.
-// A later disk may also lack a group, which the node has left. But that one has got further in some other.
+// A later disk may also lack a group, which the node has left. But that one has got further in some other, or is the last to have taken part here.
 func (m *bootMark) outdates(groups map[cluster.GroupID]*Group) (lacksOne bool) {
+	if m.follows {
+		return false
+	}
 	for id := range m.slots {
 		if m.compare(id, groups[id]) < 0 {
 			return false

@@ -13,4 +13,4 @@ History, revocations, suspensions and the rule of two operators all know a user 
 The checks for a new claim and for a prefix that extends the old one are gone. Two things had to stay. Settings from release 0.1.0 have no prefix, which is unsafe,
 so they can still get their first. And a policy from 0.2.0 may list former names, which revocations and the rule of two operators still follow.
 
-The cost is that a wrong claim in the first settings cannot be corrected, nor can a later provider use another. A restore keeps the names too.
+The cost is that a wrong claim in the first settings cannot be corrected, [unless users can edit it](bugs/editable-subject-claim-is-accepted.md), nor can a later provider use another. A restore keeps the names too.

@@ -2,8 +2,16 @@
 
 - **Found by:** A model that read the journal for admitted limits.
 - **How it showed:** In a unit test. With `preferred_username`, a user who can edit it could act under another's name.
-- **Cause:** Any claim was accepted, and [it cannot change](../fixed-user-names.md).
-- **Fix:** First settings are refused if their claim is one of a standard profile's names, or `phone_number`.
-- **Left:** A cluster that has such a claim keeps it, and must make it read-only at the provider. The cluster cannot know who may edit a provider's own claims. A new claim under a new prefix was not built: nothing leads from a suspended name to the new one.
-- **Cost:** A provider whose administrators assign `preferred_username` must copy it to another claim.
-- **Test:** `service.TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`. `TestAnEditableSubjectClaimCanBeCorrected` is expected to fail.
+- **Cause:** Any claim was accepted, and [it could not change](../fixed-user-names.md).
+- **Fix:** First settings are refused if their claim is one of a standard profile's names, or `phone_number`. A cluster that has such a claim can change it once, to one that is not on that list. Nothing leads from a user's old name to the new one, so each thing that goes by name has a rule:
+
+  | What | Rule |
+  | --- | --- |
+  | History | The prefix must be new, and overlap no earlier one |
+  | Revocations | The policy keeps the former claim, so a revoked token is still known by its old name. The rule of two operators uses that too |
+  | What users handed out | It ends, as a revocation of the new name would miss it. So the caller's token must not go back to a user, and after a provider of 0.1.0 the first signing key must be retired |
+  | Suspensions | The change is refused while an old name is suspended |
+
+- **Left:** The cluster cannot know who may edit a provider's own claims.
+- **Cost:** A provider whose administrators assign `preferred_username` must copy it to another claim. After a correction, each user is a new actor with idempotency keys of their own, and suspending the old name stops nobody. No format changes: release 0.2.0 stored the same.
+- **Test:** `TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`, `TestAnEditableSubjectClaimCanBeCorrected` and `TestACorrectedClaimLetsNoRevokedUserIn`, in internal/api/service.

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Naming is how a provider's settings make a subject of a token. It is fixed once set, but settings of release 0.1.0
-// get a prefix later, and 0.2.0 let it change. Revocations go by subject, so the policy remembers each that it has had.
+// Naming is how a provider's settings make a subject of a token. It is fixed once set, but settings of release 0.1.0 get a prefix
+// later, a claim that users can edit may be corrected, and 0.2.0 let it change. Revocations go by subject, so the policy remembers each that it has had.
 type Naming struct {
 	Claim  string `json:"claim"`
 	Prefix string `json:"prefix"`
@@ -39,8 +41,34 @@ func (p *Policy) rememberNaming(next *Provider) {
 	p.FormerNamings = slices.DeleteFunc(slices.Clone(p.namings()), func(n Naming) bool { return next != nil && n == next.Naming() })
 }
 
-// anyProvider, in a recall, names all of the provider's settings that there have been. Only release 0.2.0 made those.
+// anyProvider, in a recall, names all of the provider's settings that there have been.
 var anyProvider Issuer
+
+// CheckNewClaim says whether a caller may give the provider's users names that have nothing to do with their earlier ones.
+func (p *Policy) CheckNewClaim(prefix string, caller *Claims) error {
+	for _, old := range p.namings() {
+		if old.Prefix != "" && (strings.HasPrefix(prefix, old.Prefix) || strings.HasPrefix(old.Prefix, prefix)) {
+			return recantpb.Invalidf("under a new subject_claim, a user could get the name that another has in history; "+
+				"give a new subject_prefix too, which neither begins with %q nor is the beginning of that", old.Prefix)
+		}
+	}
+	if (&Recall{Issuer: anyProvider}).ends(caller.ID, caller.lineage.IssuedBy) || caller.provider != nil {
+		return recantpb.Invalidf("a new subject_claim ends all that the provider's users have handed out; use an operator's token that does not go back to one of them, or a rescue token")
+	}
+	if p.hadUntracedProvider() && p.Signing.Oldest == 0 {
+		return recantpb.Invalidf("tokens that the provider's users issued under release 0.1.0 would outlast a revocation of their new names; rotate and retire the signing keys first")
+	}
+	return nil
+}
+
+// ChangesClaim reports whether settings name users by another claim than the last ones did.
+func (p *Policy) ChangesClaim(next *Provider) bool {
+	old, set := p.Naming()
+	return set && old.Claim != next.Naming().Claim
+}
+
+// RecallUsers ends what the provider's users have handed out. Under a new claim, revoking a user would miss that.
+func (p *Policy) RecallUsers(caller *Claims) { p.Recall(anyProvider, nil, caller) }
 
 // Accepts judges one of the cluster's own tokens by its record, expiry aside.
 func (p *Policy) Accepts(id, subject string, issued time.Time, generation uint32, l Lineage) bool {

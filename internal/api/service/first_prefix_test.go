@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -30,7 +29,7 @@ func (s suspendedActors) ListSuspensions(context.Context, records.Author, *recan
 func wantRename(t *testing.T, old, next *auth.Provider, refusal string, suspended ...string) {
 	t.Helper()
 	s := &Service{deps: Deps{Rollbacks: suspendedActors{actors: suspended}}}
-	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, &auth.Policy{Provider: old}, next.Naming())
+	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, &auth.Policy{Provider: old, Signing: auth.Signing{Oldest: 1}}, next.Naming())
 	if refusal == "" && err != nil || refusal != "" && (recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID || !strings.Contains(err.Error(), refusal)) {
 		t.Errorf("with %q suspended, the change gave %v; want %q", suspended, err, refusal)
 	}
@@ -64,8 +63,22 @@ func TestAFirstSubjectClaimMustNotBeOneThatUsersEdit(t *testing.T) {
 }
 
 func TestAnEditableSubjectClaimCanBeCorrected(t *testing.T) {
-	s := &Service{deps: Deps{Rollbacks: suspendedActors{}}}
-	policy := &auth.Policy{Provider: &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "preferred_username"}}
-	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, policy, auth.Naming{Claim: "sub", Prefix: "sso:"})
-	knownbug.Shows(t, "editable-subject-claim-is-accepted", err)
+	editable, corrected := &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "preferred_username"}, &auth.Provider{SubjectPrefix: "sso:"}
+	wantRename(t, editable, corrected, "", "job", "sso:123")
+	wantRename(t, editable, corrected, "resume the old name", "oidc:eve", "sso:123 new-name")
+	for _, prefix := range []string{"oidc:", "oidc:2", "oi"} {
+		wantRename(t, editable, &auth.Provider{SubjectPrefix: prefix}, "give a new subject_prefix")
+	}
+	wantRename(t, editable, &auth.Provider{SubjectPrefix: "sso:", SubjectClaim: "nickname"}, "subject_claim cannot change")
+
+	bare := &auth.Provider{SubjectClaim: "preferred_username"}
+	wantRename(t, bare, corrected, "", "sso:123 new-name")
+	wantRename(t, bare, corrected, "resume the old name", "sso:123")
+}
+
+func TestAClaimIsNotCorrectedWhileUntracedTokensMayBeGood(t *testing.T) {
+	policy := &auth.Policy{Provider: &auth.Provider{SubjectClaim: "preferred_username"}}
+	if err := policy.CheckNewClaim("sso:", &auth.Claims{}); err == nil || !strings.Contains(err.Error(), "retire the signing keys") {
+		t.Errorf("the change gave %v", err)
+	}
 }

@@ -18,7 +18,8 @@ const newNameReason = "new-name"
 // editableClaims are the standard claims of a user's profile that could pass for a name.
 var editableClaims = []string{"name", "given_name", "middle_name", "family_name", "nickname", "preferred_username", "phone_number"}
 
-// checkNaming refuses new names for the provider's users, but for the first prefix of settings from release 0.1.0.
+// checkNaming refuses new names for the provider's users, but for the first prefix of settings from release 0.1.0,
+// and the correction of a claim that they can edit.
 func (s *Service) checkNaming(ctx context.Context, c Caller, p *auth.Policy, next auth.Naming) error {
 	switch old, set := p.Naming(); {
 	case !set && slices.Contains(editableClaims, next.Claim):
@@ -26,6 +27,11 @@ func (s *Service) checkNaming(ctx context.Context, c Caller, p *auth.Policy, nex
 			`so choose "sub", "email", or a claim that only administrators assign`, next.Claim)
 	case !set || old == next:
 		return nil
+	case slices.Contains(editableClaims, old.Claim) && !slices.Contains(editableClaims, next.Claim):
+		if err := p.CheckNewClaim(next.Prefix, c.claims); err != nil {
+			return err
+		}
+		return s.checkNoUserIsSuspended(ctx, c, old.Prefix, next.Prefix)
 	case old.Claim != next.Claim:
 		return errNamingFixed("subject_claim", old.Claim)
 	case old.Prefix != "":
@@ -38,20 +44,43 @@ func errNamingFixed(setting, value string) error {
 	return recantpb.Invalidf("%s cannot change, since history, revocations and suspensions know users by it; keep it %q", setting, value)
 }
 
-// checkSuspensionsHold refuses a first prefix that would lift a suspension.
-func (s *Service) checkSuspensionsHold(ctx context.Context, c Caller, prefix string) error {
+// checkNoUserIsSuspended refuses a new claim that would lift a suspension. Only the operator can tell a user's new name.
+func (s *Service) checkNoUserIsSuspended(ctx context.Context, c Caller, oldPrefix, prefix string) error {
+	list, err := s.suspensionsForRename(ctx, c)
+	for _, suspension := range list {
+		if strings.HasPrefix(suspension.Actor, oldPrefix) && !isNewName(suspension, prefix) {
+			return recantpb.Invalidf("%q is suspended, and the new subject_claim would lift that; remove the provider, suspend that user's new name with the reason %q, "+
+				"resume the old name, and then give these settings", suspension.Actor, newNameReason)
+		}
+	}
+	return err
+}
+
+func (s *Service) suspensionsForRename(ctx context.Context, c Caller) ([]*recantpb.Suspension, error) {
 	list, err := s.deps.Rollbacks.ListSuspensions(ctx, c.author(), &recantpb.ListSuspensionsRequest{})
 	if err != nil {
-		return about("new names for the provider's users need the list of suspensions", err)
+		return nil, about("new names for the provider's users need the list of suspensions", err)
+	}
+	return list.Suspensions, nil
+}
+
+func isNewName(suspension *recantpb.Suspension, prefix string) bool {
+	return strings.HasPrefix(suspension.Actor, prefix) && suspension.Reason == newNameReason
+}
+
+// checkSuspensionsHold refuses a first prefix that would lift a suspension.
+func (s *Service) checkSuspensionsHold(ctx context.Context, c Caller, prefix string) error {
+	list, err := s.suspensionsForRename(ctx, c)
+	if err != nil {
+		return err
 	}
 	suspended := map[string]bool{}
-	for _, suspension := range list.Suspensions {
+	for _, suspension := range list {
 		suspended[suspension.Actor] = true
 	}
-	for _, suspension := range list.Suspensions {
+	for _, suspension := range list {
 		actor, renamed := suspension.Actor, prefix+suspension.Actor
-		isNew := strings.HasPrefix(actor, prefix) && suspension.Reason == newNameReason
-		if !isNew && !suspended[renamed] && auth.IsName(renamed) {
+		if !isNewName(suspension, prefix) && !suspended[renamed] && auth.IsName(renamed) {
 			return recantpb.Invalidf("%q is suspended, and the new subject_prefix would lift that; suspend %q first, with the reason %q", actor, renamed, newNameReason)
 		}
 	}

@@ -51,6 +51,10 @@ func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetPr
 		if err == nil {
 			err = s.checkPrefixIsFree(ctx, p, provider)
 		}
+		if err == nil && p.ChangesClaim(provider) {
+			p.NumberRecallsIn(s.deps.Router.Layout().LastRecovery().Epoch)
+			p.RecallUsers(c.claims)
+		}
 		p.SetProvider(provider, c.claims)
 		return err
 	})

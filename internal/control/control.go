@@ -43,6 +43,8 @@ type Control struct {
 
 	// CheckJoinToken says whether the token with an ID has been revoked. Set it before the node runs.
 	CheckJoinToken func(ctx context.Context, id string) error
+	// Reseal returns that of a node that joins. Set it before the node runs.
+	Reseal func() cluster.Reseal
 
 	pulse *route.Method[*wire.Pulse, *wire.LayoutVersion]
 	amend *route.Method[*wire.Amendment, *wire.LayoutChanges]

@@ -89,7 +89,11 @@ func (c *Control) identityFor(ctx context.Context, request []byte) (*cluster.Ide
 	if err != nil {
 		return nil, err
 	}
-	return c.identity.Certify(layout, n.ID, key)
+	identity, err := c.identity.Certify(layout, n.ID, key)
+	if err == nil {
+		identity.Reseal = c.Reseal()
+	}
+	return identity, err
 }
 
 // Join makes a node a member, through any of the given peer addresses. It returns the node's identity,

@@ -14,23 +14,27 @@ type Sealer []sealingKey
 
 // Sealer returns the one for receipts and most cursors. Those open the past to readers, so its key goes with the authority.
 func (s *Signer) Sealer() Sealer {
-	if s.mayReseal != nil && s.mayReseal() {
-		return s.renewed
+	switch {
+	case s.mayReseal == nil || !s.mayReseal():
+		return s.lasting
+	case s.opensFirst():
+		return s.resealing
 	}
-	return s.lasting
+	return s.renewed
 }
 
 // LastingSealer returns the one whose key only a restore replaces. It is for auditors' cursors, which do not expire, and open nothing new to them.
 func (s *Signer) LastingSealer() Sealer { return s.lasting }
 
-// SealWith gives Sealer its seeds, for when all nodes are known to have them. A node that starts before
-// that opens both kinds until it restarts, so that no read under way fails. Call it before use.
-func (s *Signer) SealWith(seeds [][]byte, allHave func() bool) {
+// SealWith gives Sealer its seeds, for when all nodes are known to have them. It opens both kinds before
+// that, and afterwards while opensFirst holds, so that no read under way fails. Call it before use.
+func (s *Signer) SealWith(seeds [][]byte, allHave, opensFirst func() bool) {
 	for _, seed := range seeds {
 		s.renewed = append(s.renewed, newSealingKey(seed, s.clusterID))
 	}
-	if s.mayReseal = allHave; !allHave() {
-		s.lasting, s.renewed = slices.Concat(s.lasting, s.renewed), slices.Concat(s.renewed, s.lasting)
+	s.mayReseal, s.opensFirst, s.resealing = allHave, opensFirst, slices.Concat(s.renewed, s.lasting)
+	if !allHave() {
+		s.lasting = slices.Concat(s.lasting, s.renewed)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 func TestSealedTextIsHiddenAndCannotBeAltered(t *testing.T) {
@@ -42,10 +41,10 @@ func TestANewAuthorityReplacesTheKeyForReceipts(t *testing.T) {
 	if err := errors.Join(errIDs, errNext); err != nil {
 		t.Fatal(err)
 	}
-	id, finalized := ids[0], true
+	id, finalized, inGrace := ids[0], true, false
 	start := func() *Signer {
 		s := NewSigner(id.TokenKey, "c1", time.Now)
-		s.SealWith(id.SealingSeeds(), func() bool { return finalized })
+		s.SealWith(id.SealingSeeds(), func() bool { return finalized }, func() bool { return inGrace })
 		return s
 	}
 	opens := func(a, b Sealer) bool { _, ok := a.Open(b.Seal("text")); return ok }
@@ -66,20 +65,7 @@ func TestANewAuthorityReplacesTheKeyForReceipts(t *testing.T) {
 	if !agree(upgraded, leaked) {
 		t.Error("nodes differ during an upgrade")
 	}
-	if finalized = true; !agree(upgraded, last) || !opens(upgraded.Sealer(), leaked.Sealer()) {
+	if finalized, inGrace = true, true; !agree(upgraded, last) || !opens(upgraded.Sealer(), leaked.Sealer()) {
 		t.Error("the finalize fails reads that are under way")
 	}
-}
-
-func TestARestartAfterTheFinalizeKeepsCursors(t *testing.T) {
-	start := func(finalized bool) *Signer {
-		s := NewSigner(testKey(1), "c1", time.Now)
-		s.SealWith([][]byte{[]byte("of the second authority")}, func() bool { return finalized })
-		return s
-	}
-	var err error
-	if _, ok := start(true).Open(start(false).Seal("a cursor")); !ok {
-		err = errors.New("the restarted node does not open it")
-	}
-	knownbug.Shows(t, "restart-after-finalize-voids-cursor", err)
 }

@@ -25,6 +25,11 @@ const MaxTokenBytes = 8000
 // A token outlasts a setback of the time by its own lifetime, or by leastSetback if that is more.
 const leastSetback = 5 * time.Minute
 
+// NotBefore returns the earliest time at which a token is good, given its expiry and its lifetime.
+func NotBefore(expires time.Time, ttl time.Duration) time.Time {
+	return expires.Add(-ttl).Add(-max(ttl, leastSetback))
+}
+
 // Grant is what a new token allows.
 type Grant struct {
 	Subject string
@@ -116,8 +121,8 @@ type Signer struct {
 	// Stamp orders tokens and revocations. Unlike the time, it never goes back, so it may be far ahead. Set it before use.
 	Stamp func() time.Time
 
-	lasting, renewed Sealer
-	mayReseal        func() bool
+	lasting, resealing, renewed Sealer
+	mayReseal, opensFirst       func() bool
 
 	// key is generation 0's. It seals auditors' cursors even after it is retired.
 	key       ed25519.PrivateKey
@@ -164,7 +169,7 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 		},
 		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation, Lineage: g.Lineage,
 	}
-	p.NotBefore = jwt.NewNumericDate(p.ExpiresAt.Add(-g.TTL).Add(-max(g.TTL, leastSetback)))
+	p.NotBefore = jwt.NewNumericDate(NotBefore(p.ExpiresAt.Time, g.TTL))
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
 	if key.id != "" {
 		unsigned.Header["kid"] = key.id

@@ -46,6 +46,8 @@ type Identity struct {
 	TokenKey ed25519.PrivateKey `json:"token_key"`
 	// EvidenceKeys is empty until the authority is first replaced. Read it with EvidenceSeeds.
 	EvidenceKeys [][]byte `json:"evidence_keys,omitempty"`
+	// Reseal is set only in a node that joined during its grace.
+	Reseal Reseal `json:"reseal,omitzero"`
 }
 
 // NewIdentities creates a certificate authority and returns an identity for each node, in order.

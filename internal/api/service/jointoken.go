@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -22,6 +23,16 @@ type joinTokenRecord struct {
 	Expires time.Time `json:"expires"`
 	// MadeWith is absent from a record of format 1.
 	MadeWith *auth.Origin `json:"made_with,omitzero"`
+	// NotBefore, from format 4, keeps the token from lasting much longer if the time is set back.
+	NotBefore time.Time `json:"not_before,omitzero"`
+}
+
+func (s *Service) newJoinTokenRecord(now time.Time, ttl time.Duration, origin auth.Origin) joinTokenRecord {
+	record := joinTokenRecord{Expires: now.Add(ttl).Truncate(time.Second).UTC(), MadeWith: &origin}
+	if s.deps.Router.Layout().ActiveFormat() >= cluster.Format4 {
+		record.NotBefore = auth.NotBefore(record.Expires, ttl)
+	}
+	return record
 }
 
 // CheckJoinToken returns nil if a join token is on record, and neither it nor its maker has been revoked.
@@ -36,6 +47,9 @@ func (s *Service) CheckJoinToken(ctx context.Context, id string) error {
 	var record joinTokenRecord
 	if err := json.Unmarshal(stored.Value, &record, json.RejectUnknownMembers(true)); err != nil {
 		return err
+	}
+	if s.deps.Signer.Now().Before(record.NotBefore) {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, "the cluster's time has been set far back since the join token was made; make a new one")
 	}
 	if err := s.deps.Signer.Refresh(); err != nil {
 		return err

@@ -58,14 +58,14 @@ func (s *Service) CreateJoinToken(ctx context.Context, c Caller, req *recantpb.C
 		if err != nil {
 			return nil, err
 		}
-		record := joinTokenRecord{now.Add(time.Duration(ttl) * time.Second).Truncate(time.Second).UTC(), &origin}
+		record := s.newJoinTokenRecord(now, time.Duration(ttl)*time.Second, origin)
 		first, err := recordFirst(ctx, s, c, joinTokenKeyPrefix+hex.EncodeToString(id[:]), record, req.Reason)
 		switch {
 		case err != nil:
 			return nil, about("no join token was made, because it could not be recorded", err)
 		case first == nil:
 			return s.deps.Membership.JoinToken(id, record.Expires), nil
-		case !now.Before(first.Expires) || first.MadeWith != nil && s.deps.Signer.CheckJoinToken(hex.EncodeToString(id[:]), *first.MadeWith) != nil:
+		case !now.Before(first.Expires) || now.Before(first.NotBefore) || first.MadeWith != nil && s.deps.Signer.CheckJoinToken(hex.EncodeToString(id[:]), *first.MadeWith) != nil:
 			return nil, recantpb.Invalidf("this idempotency key made the join token %x, which has since expired or been revoked; use a new key", id)
 		}
 		return s.deps.Membership.JoinToken(id, first.Expires), nil

@@ -31,3 +31,23 @@ func TestARevokedJoinTokenAdmitsNoNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAJoinTokenDoesNotLastForAsLongAsTheTimeIsSetBack(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		setClocks := func(skew time.Duration) {
+			for _, m := range s.machines {
+				m.skew.Store(int64(skew))
+			}
+			time.Sleep(10 * time.Second)
+		}
+		setClocks(5 * time.Hour)
+		hours := answer(s, api.CreateJoinToken, &recantpb.CreateJoinTokenRequest{})
+		days := answer(s, api.CreateJoinToken, &recantpb.CreateJoinTokenRequest{TtlS: 24 * 60 * 60})
+		setClocks(0)
+		if err := s.blankMachine(4).join(hours, "n4"); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
+			t.Errorf("an hour's token gives %v", err)
+		}
+		s.must(s.blankMachine(5).join(days, "n5"))
+		s.must(s.blankMachine(6).join(answer(s, api.CreateJoinToken, &recantpb.CreateJoinTokenRequest{}), "n6"))
+	})
+}

@@ -126,7 +126,11 @@ func isArchiveAway(err error) bool { return recantpb.CodeOf(err) == recantpb.Cod
 // replacesWhole reports whether a link's value owes nothing to the targets: it is an overwrite's, or that of a version
 // from before them, which a resolve has brought back.
 func (a *analysis) replacesWhole(l link, value []byte) (bool, error) {
-	for _, version := range l.drawn {
+	shown, err := a.line.shownAt(l.scanned)
+	if err != nil && !errors.Is(err, errTooLong) { // holdsDrawn meets that again, and no merge is offered
+		return false, err
+	}
+	for _, version := range append(shown, l.drawn...) {
 		if version > a.Base {
 			continue
 		}

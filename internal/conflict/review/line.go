@@ -21,7 +21,9 @@ type link struct {
 	overwrite bool
 	// drawn are the older versions that it read, if it is a resolve and not a target.
 	drawn []hlc.Timestamp
-	// sameAs is the oldest of those that has its value, if that is known. They are then left out.
+	// scanned are the moments at which its scans may have read others.
+	scanned []hlc.Timestamp
+	// sameAs is the oldest of drawn that has its value, if that is known. They are then left out.
 	sameAs hlc.Timestamp
 	member Member
 }
@@ -31,7 +33,7 @@ func (l *line) linkOf(c *change.Change) link {
 	k.rollback, k.revert = c.Rollback, c.Op == change.Revert
 	k.overwrite = c.Overwrite && !slices.Contains(c.Reads, change.Ref{Key: c.Key, Version: c.Prev})
 	if !k.target {
-		k.drawn = c.Drawn()
+		k.drawn, k.scanned = c.Drawn(), c.ScannedAt()
 	}
 	return k
 }
@@ -52,7 +54,9 @@ type line struct {
 	drawn []hlc.Timestamp
 	// scanned are the moments at which their scans may have read others.
 	scanned []hlc.Timestamp
-	head    hlc.Timestamp
+	// shown has the key's version at each of those, once that has been asked for.
+	shown map[hlc.Timestamp]hlc.Timestamp
+	head  hlc.Timestamp
 	// leap is the last revert that top has passed, if no change on the line has come after it.
 	leap *change.Change
 }
@@ -93,10 +97,7 @@ func readLine(h History, isTarget func(*change.Change) bool, c Case) (*line, err
 		if next.target || len(flagged) > 0 && at.Version <= flagged[len(flagged)-1].UpTo {
 			l.links = append(l.links, next)
 		}
-		if !next.target {
-			l.scanned = append(l.scanned, at.ScannedAt()...)
-		}
-		l.drawn, version = append(l.drawn, next.drawn...), at.Prev
+		l.drawn, l.scanned, version = append(l.drawn, next.drawn...), append(l.scanned, next.scanned...), at.Prev
 	}
 }
 
@@ -187,7 +188,7 @@ func (l *line) hasResolve() bool {
 // holdsDrawn reports whether all that the line's resolves took values from is on the line. Otherwise one may
 // have brought back a target's value, which no target among the links accounts for. The conflict must be open.
 func (l *line) holdsDrawn() (bool, error) {
-	shown, err := l.shownToScans()
+	shown, err := l.shownAt(l.scanned)
 	if err != nil {
 		return false, err
 	}
@@ -208,9 +209,21 @@ func (l *line) holdsDrawn() (bool, error) {
 	return true, nil
 }
 
-// shownToScans returns the key's versions at the scanned moments.
-func (l *line) shownToScans() (shown []hlc.Timestamp, _ error) {
-	version := l.head
+// shownAt returns the key's versions at some of the scanned moments.
+func (l *line) shownAt(moments []hlc.Timestamp) (versions []hlc.Timestamp, err error) {
+	if l.shown == nil && len(moments) > 0 {
+		l.shown, err = l.findShown()
+	}
+	for _, moment := range moments {
+		if version := l.shown[moment]; version != 0 {
+			versions = append(versions, version)
+		}
+	}
+	return versions, err
+}
+
+func (l *line) findShown() (map[hlc.Timestamp]hlc.Timestamp, error) {
+	shown, version := map[hlc.Timestamp]hlc.Timestamp{}, l.head
 	for _, moment := range slices.Backward(slices.Compact(slices.Sorted(slices.Values(l.scanned)))) {
 		for version > moment {
 			if l.stepsLeft--; l.stepsLeft < 0 {
@@ -225,9 +238,9 @@ func (l *line) shownToScans() (shown []hlc.Timestamp, _ error) {
 			}
 			version = c.Prev
 		}
-		shown = append(shown, version)
+		shown[moment] = version
 	}
-	return slices.DeleteFunc(shown, func(version hlc.Timestamp) bool { return version == 0 }), nil
+	return shown, nil
 }
 
 // passes reports whether the way down the line comes by a version, or zero. It reads no change that is as old.

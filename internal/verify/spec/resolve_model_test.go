@@ -89,9 +89,12 @@ func (m *model) merged(key string) raw {
 func (m *model) holdsDrawn(key string, changes []change) bool {
 	line := each(m.line(key, m.history.newest(key).Version), change.ref)
 	for _, c := range changes {
-		for _, version := range c.drawn() {
-			_, existed := m.history.find(ref{key, version})
-			if source := m.line(key, version); existed && len(source) > 0 && !slices.Contains(line, source[len(source)-1].ref()) {
+		for _, read := range m.history.readBy(c) {
+			if c.Op != "resolve" || read.Key != key || read.Version == c.Prev {
+				continue
+			}
+			_, existed := m.history.find(read)
+			if source := m.line(key, read.Version); existed && len(source) > 0 && !slices.Contains(line, source[len(source)-1].ref()) {
 				return false
 			}
 		}

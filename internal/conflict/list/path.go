@@ -1,9 +1,11 @@
 package list
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -78,8 +80,10 @@ func (s *Lists) stepBack(ctx context.Context, l *Position, causes []*recantpb.Re
 			continue
 		}
 		req := &pb.RetraceRequest{Targets: l.Record.Targets(), Ref: causes[i], TaintedSince: since, Caller: caller}
-		if resp, err := s.retrace.CallFor(ctx, causes[i].GetKey(), req); err != nil || resp.GetStep() != nil {
-			return resp, err
+		if resp, err := s.retrace.CallFor(ctx, causes[i].GetKey(), req); err != nil {
+			return nil, err
+		} else if resp.GetStep() != nil {
+			return resp, s.followTrail(ctx, l, resp, caller)
 		}
 	}
 	scanned, err := s.trace.ScannedCause(ctx, l.Pass, scans, caller)
@@ -90,6 +94,25 @@ func (s *Lists) stepBack(ctx context.Context, l *Position, causes []*recantpb.Re
 		return s.lostStep(ctx, l, causes, scans, caller)
 	}
 	return s.stepBack(ctx, l, scanned, nil, caller)
+}
+
+// followTrail puts first among a resolve's causes the versions of its own key, with those that its scans read, from the oldest on.
+// The trail goes on at the first of those that is tainted.
+func (s *Lists) followTrail(ctx context.Context, l *Position, resp *pb.RetraceResponse, caller string) error {
+	if resp.GetStep().GetOp() != recantpb.Op_OP_RESOLVE {
+		return nil
+	}
+	key := resp.GetStep().GetKey()
+	scanned, err := s.trace.ScannedVersions(ctx, l.Pass, resp.GetScans(), key, caller)
+	rank := func(read *recantpb.Ref) uint64 {
+		if read.GetKey() == key {
+			return read.GetVersion()
+		}
+		return uint64(hlc.Max)
+	}
+	resp.Causes = append(resp.Causes, scanned...)
+	slices.SortStableFunc(resp.Causes, func(a, b *recantpb.Ref) int { return cmp.Compare(rank(a), rank(b)) })
+	return err
 }
 
 // lostStep ends a path at the first of some versions, or else of some scans, that a gap has lost.
@@ -116,8 +139,8 @@ func (s *Lists) lostStep(ctx context.Context, l *Position, causes []*recantpb.Re
 		"the path breaks off at a tainted change that read nothing tainted, as after a vouch for old disks; the conflict can still be resolved")
 }
 
-// draws reports whether a change is a resolve that read older versions of its key.
-func draws(c *change.Change) bool { return len(c.Drawn()) > 0 }
+// draws reports whether a change is a resolve that may have read older versions of its key.
+func draws(c *change.Change) bool { return len(c.Drawn())+len(c.ScannedAt()) > 0 }
 
 func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.RetraceRequest) (*pb.RetraceResponse, error) {
 	version := hlc.Timestamp(req.GetRef().GetVersion())
@@ -160,7 +183,7 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 	default:
 		shown := c.Proto(nil)
 		resp.Causes, resp.Scans = shown.GetReads(), shown.GetScans()
-		if draws(c) { // what it replaced is first among its reads, and counts last
+		if len(c.Drawn()) > 0 { // release 0.3.0 takes them as they come, and what it replaced counts last
 			resp.Causes = append(change.RefProtos(c.Suspects()), resp.Causes[0])
 		}
 	}

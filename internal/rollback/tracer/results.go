@@ -168,6 +168,28 @@ func (s *Tracer) scannedIn(ctx context.Context, g cluster.GroupID, p *pb.Pass, s
 	}
 }
 
+// ScannedVersions returns the tainted versions of one key that some scans read.
+func (s *Tracer) ScannedVersions(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, key, caller string) (read []*recantpb.Ref, _ error) {
+	for _, scan := range scans {
+		if change.ScanOf(scan).Place(key) != 0 {
+			continue
+		}
+		resp, err := s.scanTaint.CallFor(ctx, key, &pb.ScanTaintRequest{Pass: p, Scan: scan, From: key, Caller: caller})
+		if err != nil {
+			return nil, err
+		}
+		if resp.GetKey() != key {
+			continue
+		}
+		version, err := s.lookup.VersionAt(ctx, key, hlc.Timestamp(scan.GetAsOf()))
+		if err != nil {
+			return nil, err
+		}
+		read = append(read, &recantpb.Ref{Key: key, Version: uint64(version)})
+	}
+	return read, nil
+}
+
 // ScannedCause returns the first tainted version that some scans read, or nothing. Like the trace,
 // it takes the scans in order, and each one's keys in order.
 func (s *Tracer) ScannedCause(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, caller string) ([]*recantpb.Ref, error) {

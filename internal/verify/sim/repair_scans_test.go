@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -82,22 +80,91 @@ func restoreAfterRepairFrom(t *testing.T, scan client.ScanRange) {
 	})
 }
 
+// Run a writes j once and k twice. Its conflict on k is settled, and then the repair for another rollback reads some of that again.
 func TestAPathFollowsTheTrailAtARepairsScan(t *testing.T) {
-	withSoleRecord(t, func(d *soleRecord) {
-		_, err := d.client.Put(d.t.Context(), client.Write{Key: "j", Value: []byte(`{}`), Run: "a"})
-		d.must(err)
-		d.put(client.Write{}, `{"p":1}`)
-		bad := d.put(client.Write{Run: "a"}, `{"p":900}`)
-		d.put(client.Write{}, `{"p":900,"note":1}`)
-		id := d.rollBack("a")
-		d.put(client.Write{Resolves: id}, `{"p":2}`)
-		d.put(client.Write{Run: "b"}, `{"p":2,"q":900}`)
-		d.put(client.Write{}, `{"p":2,"q":900,"note":2}`)
-		d.put(client.Write{Resolves: d.rollBack("b"), Scans: []client.ScanRange{{Prefix: "j", AsOf: bad}, {Prefix: "k", AsOf: bad}}}, `{"p":900}`)
-		var wrong error
-		if steps := answer(d.scenario, api.GetConflictPath, &recantpb.GetConflictPathRequest{Id: id, Key: "k"}).Steps; steps[len(steps)-1].Version != uint64(bad) {
-			wrong = fmt.Errorf("the path is %v", steps)
-		}
-		knownbug.Shows(d.t, "merge-keeps-bad-value-from-repairs-scan", wrong)
-	})
+	const good, other, bad, worse = 0, 1, 2, 3
+	type reading struct {
+		prefix, equals string
+		at             int
+	}
+	for name, c := range map[string]struct {
+		gets  []int
+		scans []reading
+		// spoiled says that the repair replaces a tainted version.
+		spoiled bool
+		want    int
+	}{
+		"a scan after another":           {scans: []reading{{"j", "", bad}, {"k", "", bad}}, want: bad},
+		"one scan of both":               {scans: []reading{{"", "", bad}}, want: bad},
+		"the older of two scans":         {scans: []reading{{"k", "", worse}, {"k", "", bad}}, want: bad},
+		"a scan older than a get":        {gets: []int{worse}, scans: []reading{{"k", "", bad}}, want: bad},
+		"a get older than a scan":        {gets: []int{bad}, scans: []reading{{"k", "", worse}}, want: bad},
+		"a lookup that found it":         {gets: []int{other}, scans: []reading{{"k", "900", bad}}, want: bad},
+		"a lookup that did not":          {gets: []int{other}, scans: []reading{{"k", "7", bad}}, want: other},
+		"a scan of a good version":       {gets: []int{other}, scans: []reading{{"k", "", good}}, want: other},
+		"a scan before the replaced one": {scans: []reading{{"k", "", bad}}, spoiled: true, want: bad},
+		"the replaced one before a get":  {gets: []int{good, other}, spoiled: true, want: worse},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSoleRecord(t, func(d *soleRecord) {
+				put := func(w client.Write, value string) client.Ref { return client.Ref{Key: "k", Version: d.put(w, value)} }
+				putElsewhere := func(w client.Write) client.Ref {
+					w.Value = []byte(`{}`)
+					version, err := d.client.Put(d.t.Context(), w)
+					d.must(err)
+					return client.Ref{Key: w.Key, Version: version}
+				}
+				refs := []client.Ref{
+					good: put(client.Write{}, `{"p":1}`), other: putElsewhere(client.Write{Key: "j", Run: "a"}),
+					bad: put(client.Write{Run: "a"}, `{"p":900}`), worse: put(client.Write{Run: "a"}, `{"p":901}`),
+				}
+				d.put(client.Write{}, `{"p":901,"note":1}`)
+				id := d.rollBack("a")
+				d.put(client.Write{Resolves: id}, `{"p":2}`)
+				d.put(client.Write{Run: "b"}, `{"p":2,"q":900}`)
+				if d.put(client.Write{}, `{"p":2,"q":900,"note":2}`); c.spoiled {
+					d.put(client.Write{Reads: []client.Ref{refs[worse]}}, `{"p":901,"q":900,"note":2}`)
+				}
+				repair := client.Write{Resolves: d.rollBack("b")}
+				for _, i := range c.gets {
+					repair.Reads = append(repair.Reads, refs[i])
+				}
+				for _, r := range c.scans {
+					scan := client.ScanRange{Prefix: r.prefix, AsOf: refs[r.at].Version}
+					if r.equals != "" {
+						scan.Field, scan.Equals = "p", r.equals
+					}
+					repair.Scans = append(repair.Scans, scan)
+				}
+				d.put(repair, `{"p":900}`)
+				// A second record leads into the path, so that it passes the repair and a run of edits after it.
+				last := put(client.Write{}, `{"p":900,"note":3}`)
+				putElsewhere(client.Write{Key: "report", Reads: []client.Ref{last}})
+				steps := answer(d.scenario, api.GetConflictPath, &recantpb.GetConflictPathRequest{Id: id, Key: "report"}).Steps
+				if steps[len(steps)-1].Version != uint64(refs[c.want].Version) {
+					d.t.Errorf("the path is %v, and should end at %v", steps, refs[c.want])
+				}
+			})
+		})
+	}
+}
+
+func TestNoMergePutsBackAFieldThatARepairWentBackPast(t *testing.T) {
+	for _, byScan := range []bool{false, true} {
+		withSoleRecord(t, func(d *soleRecord) {
+			old := d.put(client.Write{}, `{"p":1}`)
+			d.put(client.Write{}, `{"p":1,"f":1}`)
+			d.put(client.Write{Run: "a"}, `{"p":1}`)
+			d.put(client.Write{Run: "b"}, `{"p":1,"q":900}`)
+			d.put(client.Write{}, `{"p":1,"q":900,"note":1}`)
+			if byScan {
+				d.repairFromScan("b", old, `{"p":1}`)
+			} else {
+				d.put(client.Write{Resolves: d.rollBack("b"), Reads: []client.Ref{{Key: "k", Version: old}}}, `{"p":1}`)
+			}
+			if detail := d.conflict(d.rollBack("a")); detail.NoMerge == "" {
+				d.t.Errorf("with byScan %t, a merge is offered: %s", byScan, detail.Merged)
+			}
+		})
+	}
 }

@@ -63,7 +63,8 @@ type state struct {
 	// metFormat4 says that some trace's driver knows of that format, which this node may yet have to hear of.
 	metFormat4 atomic.Bool
 	// goals has what marker.goal has found, by rollback.
-	goals sync.Map
+	goals         sync.Map
+	goalsRecalled atomic.Bool
 	// overlays has each pass's *trace.Overlay, by its rows' prefix.
 	overlays sync.Map
 }

@@ -26,9 +26,10 @@ func (o *outdated) list() []string {
 }
 
 // Outdated returns them for a group that this node leads. Their traces must take steps there, even if nothing changes.
-func (s *Index) Outdated(lead *term.Term) []string {
+func (s *Index) Outdated(lead *term.Term) ([]string, error) {
 	st := s.states.In(lead)
-	return slices.Concat(st.outdated.list(), st.catchingUp())
+	err := st.recallGoals()
+	return slices.Concat(st.outdated.list(), st.catchingUp()), err
 }
 
 func (o *outdated) set(id string, is bool) {

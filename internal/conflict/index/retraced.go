@@ -48,7 +48,29 @@ func reaches(g *store.Group, through, goal hlc.Timestamp) bool {
 	return err == nil && next > goal
 }
 
-// catchingUp returns the rollbacks whose new traces this leader has seen to be short of their goals.
+// recallGoals finds, once in a term, the goals of the new traces that earlier leaders saved. Those may take no step here unless they are told to.
+func (st *state) recallGoals() error {
+	if st.goalsRecalled.Load() {
+		return nil
+	}
+	r := st.lead.Replica
+	for row, err := range table.SpaceOf(r, table.IndexList).Scan("", "") {
+		if err != nil {
+			return err
+		}
+		begun, err := table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: row.Key, Repairs: true})).HasRows()
+		if err == nil && begun {
+			_, err = marker{state: st, id: row.Key, repairs: true}.goal()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	st.goalsRecalled.Store(true)
+	return nil
+}
+
+// catchingUp returns the rollbacks whose new traces this leader knows to be short of their goals.
 func (st *state) catchingUp() (ids []string) {
 	for id, goal := range st.goals.Range {
 		if goal != hlc.Timestamp(0) {

@@ -119,7 +119,8 @@ func (s *Tracer) handleCheck(ctx context.Context, r *replica.Replica, req *pb.Ch
 			for i, scan := range req.GetScans() {
 				scans[i] = change.ScanOf(scan)
 			}
-			resp.Touched = append(all.watched.Touched(ctx, job, w.window.Touches, scans), s.index.Outdated(all.lead)...)
+			resp.Touched, err = s.index.Outdated(all.lead)
+			resp.Touched = append(resp.Touched, all.watched.Touched(ctx, job, w.window.Touches, scans)...)
 		}
 	}
 	if all.lead.Ctx.Err() != nil {

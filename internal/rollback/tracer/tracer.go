@@ -31,7 +31,7 @@ import (
 // Index is the groups' conflict indexes.
 type Index interface {
 	MarksFor(lead *term.Term, p *pb.Pass) trace.Marks
-	Outdated(lead *term.Term) []string
+	Outdated(lead *term.Term) ([]string, error)
 	Publish(lead *term.Term, p *pb.Pass, overlay *trace.Overlay)
 	Rows(ctx context.Context, r *replica.Replica, p *pb.Pass, asOf hlc.Timestamp) (trace.Rows, trace.Moment, error)
 }

@@ -50,3 +50,55 @@ func TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain(t *testing.T) {
 		<-finalized
 	})
 }
+
+// The new trace rests after the last change to a record, and sleeps through those that mean nothing to it. The old one went further.
+func TestAQuietClusterMarksWhatItsNewTraceOpens(t *testing.T) {
+	supported := cluster.Supported
+	t.Cleanup(func() { cluster.Supported = supported })
+	for name, c := range map[string]struct {
+		unrelated int
+		failover  bool
+	}{"no later change": {}, "unrelated changes": {unrelated: 8}, "and a new leader": {unrelated: 8, failover: true}} {
+		t.Run(name, func(t *testing.T) {
+			cluster.Supported.Newest = cluster.Format3
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				via := s.machines[0]
+				source := via.overwrite("clerk", "source", via.overwrite("job", "rate"))
+				invoice := via.overwrite("clerk", "invoice", source)
+				id := via.undoJob()
+				repair := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: "invoice", Value: []byte("2"), IfVersion: invoice.Version, Resolves: id}
+				for i := range 20 { // a call's last scans are left to the trace
+					repair.Scans = append(repair.Scans, &recantpb.ScanRange{Prefix: fmt.Sprint("empty/", i), AsOf: invoice.Version})
+				}
+				repair.Scans = append(repair.Scans, &recantpb.ScanRange{Prefix: "source", AsOf: invoice.Version})
+				repaired := answer(s, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{repair}}).Results[0]
+				if repaired.Error != nil {
+					s.t.Fatal(repaired.Error)
+				}
+				for i := range c.unrelated {
+					via.overwrite("clerk", fmt.Sprint("unrelated/", i))
+				}
+				via.setSuspended("nobody", true) // a system record, so that the list takes the old trace past the last change
+				if open := answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}).Conflicts; len(open) != 1 {
+					s.t.Fatalf("format 3 should take the invoice for repaired, and lists %v", open)
+				}
+				for _, m := range s.machines {
+					m.stop()
+					m.wait()
+				}
+				cluster.Supported = supported
+				startAll(s.machines...)
+				s.awaitHealth()
+				answer(s, api.Finalize, &recantpb.FinalizeRequest{})
+				// This has the new trace saved up to the repair, and no further.
+				answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, AsOf: repaired.Version})
+				if c.failover {
+					leader, _ := s.roles()
+					leader.kill()
+					leader.start()
+				}
+				via.awaitMark("invoice", id)
+			})
+		})
+	}
+}

@@ -5,4 +5,4 @@
 - **Cause:** The API's row said `behind`, which the command, the console's list and the metrics all ignored.
 - **Fix:** The lists show no count for such a row. The gauge keeps its last value, and the rollback can count as stalled. A row is also `behind` if it is cancelled and not yet traced to its cut, or its trace has been at work for over a second.
 - **Cost:** A script may find `unknown` in that column.
-- **Test:** `TestTheListGivesNoOpenCountOfARollbackThatIsBehind` and `TestARollbackThatIsBehindKeepsItsCountAndCanStall`. The console's part has none.
+- **Test:** `TestTheListSaysWhichRollbacksAreBehind` in internal/verify/sim, `TestTheListGivesNoOpenCountOfARollbackThatIsBehind` and `TestARollbackThatIsBehindKeepsItsCountAndCanStall`. The console's part has none.

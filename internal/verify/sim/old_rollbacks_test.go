@@ -24,6 +24,30 @@ func (m *machine) listRollbacks() []*recantpb.Rollback {
 	return mustCall(m, recantpb.RecantClient.ListRollbacks, &recantpb.ListRollbacksRequest{}).Rollbacks
 }
 
+// The rollback is cancelled long before its trace can have followed the chain.
+func TestTheListSaysWhichRollbacksAreBehind(t *testing.T) {
+	const hops = 50
+	simulate(t, farApart(), func(w *world) {
+		via := w.machines[0]
+		time.Sleep(5 * time.Second) // each preferred leader takes its group
+		for hop, read := 0, via.overwrite("job", "bad"); hop < hops; hop++ {
+			read = via.overwrite("clerk", fmt.Sprint("hop/", hop), read)
+		}
+		mustCall(via, recantpb.RecantClient.ControlRollback, &recantpb.ControlRollbackRequest{Id: via.startUndo(), Action: recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL})
+		if status := via.listRollbacks()[0]; status.Counts.Derived == hops || !status.Behind || len(status.Warnings) == 0 {
+			t.Fatalf("before its trace has ended, it is listed as %v", status)
+		}
+		for began := time.Now(); via.listRollbacks()[0].Behind; time.Sleep(time.Second) {
+			if time.Since(began) > 10*time.Minute {
+				t.Fatalf("it is still behind: %v", via.listRollbacks())
+			}
+		}
+		if status := via.listRollbacks()[0]; status.Counts.Derived != hops {
+			t.Fatalf("it is not said to be behind: %v", status)
+		}
+	})
+}
+
 // Each of these traces takes 40 s. A list of rollbacks moves none of them.
 func TestOnlyAFewOldRollbacksCatchUpAtOnce(t *testing.T) {
 	slow.Test(t)

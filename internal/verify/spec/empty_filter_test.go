@@ -24,3 +24,15 @@ func TestOverGRPCAnEmptyListWidensNoFilter(t *testing.T) {
 	}
 	knownbug.Shows(t, "grpc-empty-list-widens-filter", broken)
 }
+
+// A selector that is left with no filter at all is the one case that a node can tell from a sound one.
+func TestOverGRPCAnEmptyListAloneUndoesNothing(t *testing.T) {
+	cluster := start(t).site.cluster
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+cluster.Token)
+	stub := recantpb.NewRecantClient(cluster.Conn(t, 0))
+	for _, sel := range []*recantpb.Selector{{Keys: []string{}, AllTime: true}, {Actors: []string{}, AllTime: true}, {Changes: []*recantpb.Ref{}}} {
+		if _, err := stub.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: sel, DryRun: true}); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
+			t.Errorf("the selector %v gave %v", sel, err)
+		}
+	}
+}

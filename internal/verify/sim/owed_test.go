@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"path"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -16,6 +19,48 @@ func TestAVouchIsRecordedThoughItsNodeRestartsFirst(t *testing.T) {
 
 func TestAVouchIsRecordedThoughItsNodeLosesItsNote(t *testing.T) {
 	interruptAVouch(t, func(m *machine) { m.lose(path.Join(path.Dir(dataDir), "owed")) })
+}
+
+// The node is cut off for just the time in which it would give its peers the record.
+func TestAVouchIsRecordedThoughItsNodeReachesNoPeerAndLosesItsNote(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		dead, others := s.powerCut()
+		time.Sleep(5 * time.Second)
+		via, note := others[0], path.Join(path.Dir(dataDir), "owed")
+		began := make(chan struct{})
+		hasBegun := sync.OnceFunc(func() { close(began) })
+		var heal func()
+		isolate := sync.OnceFunc(func() { heal = sync.OnceFunc(both(func() { s.network.Reset(via.host, others[1].host) }, s.isolate(via))) })
+		via.disk.Trap(func(op simdisk.Op) error {
+			if strings.HasPrefix(op.Path, note) {
+				isolate()
+			}
+			return nil
+		})
+		s.diary.watch(func(line string) {
+			if strings.Contains(line, "a peer took no copy") {
+				go heal()
+			} else if strings.Contains(line, "began a new epoch") {
+				hasBegun()
+			}
+		})
+		go func() { _, _ = call(via, api.Vouch, &recantpb.VouchRequest{All: true}) }() // it is cut off
+		select {
+		case <-began:
+		case <-time.After(time.Minute):
+			s.t.Fatal("the vouch did not go ahead")
+		}
+		via.lose(note)
+		via.start()
+		dead.start()
+		s.awaitHealth()
+		time.Sleep(time.Minute) // any node that owes the record writes it within seconds
+		var broken error
+		if history := answer(s, api.Audit, &recantpb.AuditRequest{Prefix: "_vouch/"}).Changes; len(history) != len(others) {
+			broken = fmt.Errorf("the vouch went ahead, and history has %v", history)
+		}
+		knownbug.Shows(s.t, "owed-record-is-on-one-disk", broken)
+	})
 }
 
 func interruptAVouch(t *testing.T, end func(*machine)) {

@@ -30,7 +30,10 @@ func TestAVouchIsRecordedThoughItsNodeReachesNoPeerAndLosesItsNote(t *testing.T)
 		began := make(chan struct{})
 		hasBegun := sync.OnceFunc(func() { close(began) })
 		var heal func()
-		isolate := sync.OnceFunc(func() { heal = sync.OnceFunc(both(func() { s.network.Reset(via.host, others[1].host) }, s.isolate(via))) })
+		isolate := sync.OnceFunc(func() {
+			loseWhatWasSent := func() { s.network.Reset(via.host, others[1].host) }
+			heal = sync.OnceFunc(both(loseWhatWasSent, s.isolate(via)))
+		})
 		via.disk.Trap(func(op simdisk.Op) error {
 			if strings.HasPrefix(op.Path, note) {
 				isolate()

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 	"google.golang.org/protobuf/types/dynamicpb"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -93,13 +94,16 @@ func (s *site) interview() (answers []answer) {
 	return answers
 }
 
-// unstored names the fields that say when a question was answered. One that is newer than an archive belongs here too.
+// unstored names the fields that say when a question was answered.
 var unstored = []string{
 	"Rollback.traced_to", "AuditResponse.as_of", "Summary.as_of", "ScanResponse.as_of", "ScanResponse.read_set",
-	"GroupConflictsResponse.as_of", "ListConflictsResponse.as_of", "ConflictDetail.as_of", "ConflictPath.as_of", "KeyOutcome.deleted",
+	"GroupConflictsResponse.as_of", "ListConflictsResponse.as_of", "ConflictDetail.as_of", "ConflictPath.as_of",
 }
 
-func (s *site) clearUnstored(reply protoreflect.Message) {
+// since gives the format that brought a field, which earlier archives lack.
+var since = map[string]cluster.Format{"KeyOutcome.deleted": cluster.Format4}
+
+func (s *site) clearUnstored(reply protoreflect.Message, written cluster.Format) {
 	check(protorange.Range(reply, func(path protopath.Values) error {
 		last := path.Index(-1)
 		if m, ok := last.Value.Interface().(protoreflect.Message); ok && s.regrouped && m.Descriptor().Name() == "Rollback" {
@@ -108,7 +112,8 @@ func (s *site) clearUnstored(reply protoreflect.Message) {
 			m.Clear(m.Descriptor().Fields().ByName("open_conflicts"))
 		}
 		if last.Step.Kind() == protopath.FieldAccessStep {
-			if field := last.Step.FieldDescriptor(); slices.Contains(unstored, strings.TrimPrefix(string(field.FullName()), "recant.v1.")) {
+			field := last.Step.FieldDescriptor()
+			if name := strings.TrimPrefix(string(field.FullName()), "recant.v1."); slices.Contains(unstored, name) || written < since[name] {
 				path.Index(-2).Value.Message().Clear(field)
 			}
 		}
@@ -140,13 +145,13 @@ func (s *site) wantAsWritten(n *notes) {
 		req, want := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
 		check(protojson.Unmarshal(a.Request, req))
 		check(protojson.Unmarshal(a.Reply, want))
-		s.clearUnstored(want)
+		s.clearUnstored(want, n.Format)
 		for i, conn := range s.conns {
 			got := dynamicpb.NewMessage(method.Output())
 			if err := conn.Invoke(s.as(s.token), fullName(a.Method), req, got); err != nil {
 				s.t.Fatalf("n%d, %s %s: %v", i+1, a.Method, a.Request, err)
 			}
-			if s.clearUnstored(got); !proto.Equal(want, got) {
+			if s.clearUnstored(got, n.Format); !proto.Equal(want, got) {
 				s.t.Fatalf("n%d, %s %s (-written +now):\n%s", i+1, a.Method, a.Request, cmp.Diff(want, got, protocmp.Transform()))
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
@@ -21,6 +22,8 @@ import (
 // notes is what an archive says of itself. Old archives are read with it, so it may only gain fields.
 type notes struct {
 	Time time.Time
+	// Format is 0 in archives before format 4.
+	Format cluster.Format
 	// The stores hold all of the bad day, up to TailAfter. From TailFrom on, changes are only in the logs.
 	TailAfter, TailFrom uint64
 
@@ -108,7 +111,7 @@ func writeStory(t *testing.T, dir string) *notes {
 	_, token, err := node.Init(vfs.Default, node.InitOptions{Dir: filepath.Join(dir, clusterDir), Nodes: members(), Groups: 2})
 	check(err)
 	s := start(t, filepath.Join(dir, clusterDir), token, store.Options{BlockBytes: 512, SegmentBytes: 2 << 10}) // so that some are sealed
-	ctx, n := t.Context(), &notes{AdminToken: token}
+	ctx, n := t.Context(), &notes{AdminToken: token, Format: cluster.Supported.Newest}
 
 	s.writeRecords()
 	s.keepBooks(n)

@@ -109,6 +109,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [old-formats](old-formats.md) | Keeping stored data as a test that does not age |
 | [ci-time](ci-time.md) | What CI spends its time on, and which simulations run twice |
 | [admitted-limits](admitted-limits.md) | What became of each limit that release 0.1.0 admitted |
+| [weakened-promises](weakened-promises.md) | What became of each promise that had grown weaker by release 0.3.0 |
 | [bugs](bugs.md), [bugs/](bugs/) | Each bug found, its cause, and the test that holds the fix. The folder has a file for each one since release 0.1.0 |
 | **Past runs** | |
 | [runs-main-job](runs-main-job.md) | The main job, PostgreSQL, overload, failures and cold data |

@@ -43,6 +43,32 @@ func (f folder) ReadPart(_ context.Context, name string, offset, length int64, w
 		return err
 	}
 	defer file.Close()
+	return readPart(file, offset, length, w)
+}
+
+// ReadBeside implements Mounted. It follows the folder's name only once.
+func (f folder) ReadBeside(witness, name string, length int64, w io.Writer) error {
+	dir, err := os.Open(string(f))
+	var found *os.File
+	if err == nil {
+		defer dir.Close()
+		found, err = openIn(dir, witness)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrElsewhere
+	} else if err != nil {
+		return err
+	}
+	defer found.Close()
+	file, err := openIn(dir, name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return readPart(file, 0, length, w)
+}
+
+func readPart(file *os.File, offset, length int64, w io.Writer) (err error) {
 	if offset == 0 {
 		if info, err := file.Stat(); err == nil && info.Size() <= length {
 			durable.Forget(file.Fd(), 0, 0)

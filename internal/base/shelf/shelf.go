@@ -3,6 +3,7 @@ package shelf
 
 import (
 	"context"
+	"errors"
 	"io"
 	"path/filepath"
 	"regexp"
@@ -23,6 +24,16 @@ type Shelf interface {
 	// List returns the sizes of a section's objects, by their whole names.
 	List(ctx context.Context, section string) (map[string]int64, error)
 }
+
+// Mounted is a shelf whose name may lead to another place at any moment, as a folder's does while it is not mounted.
+// So a look for one object says nothing of where the next was found.
+type Mounted interface {
+	// ReadBeside is ReadPart from the start, in a place that also has the object witness. Any other gives ErrElsewhere.
+	ReadBeside(witness, name string, length int64, w io.Writer) error
+}
+
+// ErrElsewhere is explained at ReadBeside.
+var ErrElsewhere = errors.New("the folder is not the one that was set, and may only be unmounted")
 
 // Open returns the shelf at a location: a folder, or s3://BUCKET/PREFIX. It touches nothing yet.
 func Open(location string, s3 S3Config) (Shelf, error) {

@@ -6,6 +6,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -160,7 +161,7 @@ func (p Present) absent(err error) error {
 }
 
 func (p Present) findMarker(ctx context.Context) error {
-	found, err := request(ctx, p.archive, p.location, readPatience, func(ctx context.Context, s shelf.Shelf) ([]byte, error) {
+	found, err := request(ctx, p.archive, p.location, readPatience, func(ctx context.Context, s watched) ([]byte, error) {
 		return s.Get(ctx, markers+p.Marker, int64(len(p.Marker)))
 	})
 	if err == nil && string(found) != p.Marker {
@@ -172,7 +173,7 @@ func (p Present) findMarker(ctx context.Context) error {
 // Put stores a bundle, and reads it back.
 func (p Present) Put(ctx context.Context, job Job, b Bundle, object []byte) error {
 	job.Pause()
-	_, err := request(ctx, p.archive, p.location, uploadPatience, func(ctx context.Context, s shelf.Shelf) (struct{}, error) {
+	_, err := request(ctx, p.archive, p.location, uploadPatience, func(ctx context.Context, s watched) (struct{}, error) {
 		return struct{}{}, s.Put(ctx, b.Name(), object)
 	})
 	if err != nil {
@@ -182,9 +183,9 @@ func (p Present) Put(ctx context.Context, job Job, b Bundle, object []byte) erro
 	return err
 }
 
-// Get is Archive.Get, but looks nowhere else.
+// Get is Archive.Get, but looks nowhere else. In a folder, it finds only what lies beside the marker.
 func (p Present) Get(ctx context.Context, job Job, b Bundle) ([]byte, error) {
-	file, err := p.archive.getFrom(ctx, job, p.location, b)
+	file, err := p.archive.getFrom(ctx, job, p.location, markers+p.Marker, b)
 	if err != nil {
 		return nil, failure(p.location, b, err)
 	}
@@ -194,7 +195,7 @@ func (p Present) Get(ctx context.Context, job Job, b Bundle) ([]byte, error) {
 // Get reads a bundle whole, past the cache, and returns the segment's file.
 func (a *Archive) Get(ctx context.Context, job Job, b Bundle) (file []byte, err error) {
 	err = a.anywhere(b, func(location string) (err error) {
-		file, err = a.getFrom(ctx, job, location, b)
+		file, err = a.getFrom(ctx, job, location, "", b)
 		return err
 	})
 	return file, err
@@ -221,9 +222,14 @@ func (a *Archive) answers(ctx context.Context) bool {
 	return err == nil || errors.Is(err, ErrBad)
 }
 
-func (a *Archive) getFrom(ctx context.Context, job Job, location string, b Bundle) ([]byte, error) {
+// getFrom takes the bundle only from beside the object witness, unless that is empty.
+func (a *Archive) getFrom(ctx context.Context, job Job, location, witness string, b Bundle) ([]byte, error) {
 	job.Pause()
-	object, err := a.download(ctx, location, wholePatience, b.Name(), 0, b.Bytes())
+	object, err := request(ctx, a, location, wholePatience, func(ctx context.Context, s watched) ([]byte, error) {
+		data := bytes.NewBuffer(make([]byte, 0, b.Bytes()))
+		err := s.readBeside(ctx, witness, b.Name(), b.Bytes(), data)
+		return data.Bytes(), err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +242,7 @@ func (a *Archive) getFrom(ctx context.Context, job Job, location string, b Bundl
 // Mark checks that this node can write a new marker to a location, and read it back whole and in part.
 func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ error) {
 	p := Present{rand.Text(), a, location}
-	_, err := request(ctx, a, location, readPatience, func(ctx context.Context, s shelf.Shelf) (struct{}, error) {
+	_, err := request(ctx, a, location, readPatience, func(ctx context.Context, s watched) (struct{}, error) {
 		return struct{}{}, s.Put(ctx, markers+p.Marker, []byte(p.Marker))
 	})
 	if err == nil {

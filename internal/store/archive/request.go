@@ -70,6 +70,14 @@ func (s watched) ReadPart(ctx context.Context, name string, offset, length int64
 	return s.Shelf.ReadPart(ctx, name, offset, length, io.MultiWriter(w, s))
 }
 
+// readBeside needs no witness in a bucket, which stays where it is.
+func (s watched) readBeside(ctx context.Context, witness, name string, length int64, w io.Writer) error {
+	if folder, ok := s.Shelf.(shelf.Mounted); ok && witness != "" {
+		return folder.ReadBeside(witness, name, length, io.MultiWriter(w, s))
+	}
+	return s.ReadPart(ctx, name, 0, length, w)
+}
+
 func (s watched) Write(data []byte) (int, error) {
 	s.came(len(data))
 	return len(data), nil
@@ -90,7 +98,7 @@ func (a *Archive) placeAt(location string) (*place, error) {
 
 // request gives up after a silence even if do does not, as a folder on a dead mount would not. So do may
 // outlast it, and must keep what it writes to itself until it returns.
-func request[T any](ctx context.Context, a *Archive, location string, patience time.Duration, do func(context.Context, shelf.Shelf) (T, error)) (none T, _ error) {
+func request[T any](ctx context.Context, a *Archive, location string, patience time.Duration, do func(context.Context, watched) (T, error)) (none T, _ error) {
 	p, err := a.placeAt(location)
 	if err != nil {
 		return none, err
@@ -134,7 +142,7 @@ func request[T any](ctx context.Context, a *Archive, location string, patience t
 }
 
 func (a *Archive) download(ctx context.Context, location string, patience time.Duration, name string, offset, length int64) ([]byte, error) {
-	return request(ctx, a, location, patience, func(ctx context.Context, s shelf.Shelf) ([]byte, error) {
+	return request(ctx, a, location, patience, func(ctx context.Context, s watched) ([]byte, error) {
 		data := bytes.NewBuffer(make([]byte, 0, length))
 		err := s.ReadPart(ctx, name, offset, length, data)
 		return data.Bytes(), err

@@ -44,14 +44,19 @@ func newSurvey(changes Changes) (*survey, error) {
 		if err != nil {
 			return nil, err
 		}
+		t := s.txns[c.Txn]
+		if c.Txn != "" { // any copy of a change may be the only one with a size
+			t.size = min(cmp.Or(t.size, c.Members), c.Members)
+			s.txns[c.Txn] = t
+		}
 		if _, seen := s.builtOn[ref{c.Key, c.Version}]; seen { // on another replica
 			continue
 		}
 		s.builtOn.add(c.Change)
 		r := cmp.Or(s.lines[c.Key], &line{})
 		s.lines[c.Key], r.steps, r.whole = r, append(r.steps, step{c.Version, c.Prev, c.Txn, c.Run}), r.whole+1
-		if t := s.txns[c.Txn]; c.Txn != "" {
-			s.txns[c.Txn] = transaction{min(cmp.Or(t.size, c.Members), c.Members), append(t.members, ref{c.Key, c.Version})}
+		if c.Txn != "" {
+			s.txns[c.Txn] = transaction{t.size, append(t.members, ref{c.Key, c.Version})}
 		}
 	}
 	for key, r := range s.lines {

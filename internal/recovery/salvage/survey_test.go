@@ -79,6 +79,20 @@ func TestATransactionOfUnknownSizeIsHeldBack(t *testing.T) {
 	}
 }
 
+func TestAnyFileMayGiveATransactionsSize(t *testing.T) {
+	const old = `{"key":"k","version":"0000000000000002","op":"put","txn":"t","value":1}` + "\n"
+	for size, heldBack := range map[int]bool{1: false, 2: true} {
+		sized := strings.Replace(old, "}", fmt.Sprintf(`,"txn_changes":%d}`, size), 1)
+		for _, history := range []string{old + sized, sized + old} {
+			var file strings.Builder
+			err := Write(&file, func(yield func(Change, error) bool) { ReadHistory(strings.NewReader(history))(yield) })
+			if err != nil || strings.Count(file.String(), "\n") != 1 || strings.Contains(file.String(), `"lacks"`) != heldBack {
+				t.Errorf("%s gives %s, %v", history, &file, err)
+			}
+		}
+	}
+}
+
 func TestDifferentHistoriesAreNotJoined(t *testing.T) {
 	rivals := each(Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 2}}, Change{Change: &pb.Change{Key: "k", Prev: 1, Version: 3}})
 	if err := Write(&strings.Builder{}, rivals); pb.CodeOf(err) != pb.Code_CODE_INVALID {

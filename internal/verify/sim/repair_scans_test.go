@@ -80,6 +80,41 @@ func restoreAfterRepairFrom(t *testing.T, scan client.ScanRange) {
 	})
 }
 
+// The repair is tainted by another record, whether or not its lookup finds the bad version of its own.
+func TestALookupThatMissedItsRecordMakesNoJump(t *testing.T) {
+	for name, c := range map[string]struct {
+		lookup client.ScanRange
+		found  bool
+	}{
+		"another value":  {lookup: client.ScanRange{Equals: "7"}},
+		"a range below":  {lookup: client.ScanRange{From: "5", To: "9"}},
+		"a range above":  {lookup: client.ScanRange{From: "901", To: "999"}},
+		"a range around": {lookup: client.ScanRange{From: "899", To: "901"}, found: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSoleRecord(t, func(d *soleRecord) {
+				good := d.put(client.Write{}, `{"p":1}`)
+				other, err := d.client.Put(d.t.Context(), client.Write{Key: "j", Value: []byte(`{}`), Run: "a"})
+				d.must(err)
+				c.lookup.Prefix, c.lookup.Field, c.lookup.AsOf = "k", "p", d.put(client.Write{Run: "a"}, `{"p":900}`)
+				id := d.rollBack("a")
+				reverted, err := d.client.Get(d.t.Context(), "k")
+				d.must(err)
+				d.head = reverted.Version
+				d.put(client.Write{Run: "b"}, `{"p":1,"q":900}`)
+				want := d.put(client.Write{}, `{"p":1,"q":900,"note":1}`)
+				if c.found {
+					want = good
+				}
+				d.put(client.Write{Resolves: d.rollBack("b"), Reads: []client.Ref{{Key: "j", Version: other}}, Scans: []client.ScanRange{c.lookup}}, `{"p":1,"note":1}`)
+				if before := d.conflict(id).Before; before.Version != uint64(want) {
+					d.t.Errorf("a restore would write %s", before.Value)
+				}
+			})
+		})
+	}
+}
+
 // Run a writes j once and k twice. Its conflict on k is settled, and then the repair for another rollback reads some of that again.
 func TestAPathFollowsTheTrailAtARepairsScan(t *testing.T) {
 	const good, other, bad, worse = 0, 1, 2, 3

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
@@ -144,7 +145,7 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 			return nil, err
 		}
 	}
-	rec.CountsDeleted = s.inFormat3()
+	rec.CountsDeleted, rec.Adoptable = s.inFormat3(), dryRun && s.rt.Layout().ActiveFormat() >= cluster.Format4
 	if !s.inFormat3() || !s.linker.Needed(ctx, &rec) {
 		rec.Units = nil
 	}

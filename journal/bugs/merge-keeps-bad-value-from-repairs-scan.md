@@ -11,5 +11,5 @@
   The trace judges the repair's own key apart from the scan's first tainted one, so the trail jumps there and `before` is right.
   At a resolve, the path takes the oldest tainted version of that key, however it was read. That also puts the replaced version before other keys, as `because` does.
 - **Cost:** A lookup counts as having shown every record under its prefix, so a few more merges are refused. A path makes one or two more calls for each of a resolve's scans that covers its key.
-  A trace that release 0.3.0 saved lacks the jumps until the finalize has it made again. A plan is not traced again, nor is its part of a rollback that has yet to complete, so those lack them up to the cut.
-- **Test:** `TestNoMergeKeepsATargetsValueThatARepairsScanBroughtBack`, `TestNoMergePutsBackAFieldThatARepairWentBackPast`, `TestARestoreGoesBackPastWhatARepairsScanBroughtBack` and `TestAPathFollowsTheTrailAtARepairsScan`.
+  A trace that release 0.3.0 saved lacks the jumps until the finalize has it made again. A plan [is not traced again until it is started](old-plan-shows-wrong-before.md).
+- **Test:** `TestNoMergeKeepsATargetsValueThatARepairsScanBroughtBack`, `TestNoMergePutsBackAFieldThatARepairWentBackPast`, `TestARestoreGoesBackPastWhatARepairsScanBroughtBack`, `TestALookupThatMissedItsRecordMakesNoJump`, `TestAScanOfTheReplacedVersionMakesNoJump` and `TestAPathFollowsTheTrailAtARepairsScan`.

@@ -43,6 +43,8 @@ type Document struct {
 	Abandoned bool `json:"abandoned,omitzero"`
 	// CountsDeleted says that the pass began in format 3 or later, whose groups note the records that they delete.
 	CountsDeleted bool `json:"counts_deleted,omitzero"`
+	// Adoptable says that it began as a plan in format 4 or later. Release 0.3.0 may have traced any other plan, by other rules.
+	Adoptable bool `json:"adoptable,omitzero"`
 	// Units is set if some targets are members of transactions, or may be.
 	Units *Units `json:"units,omitzero"`
 	// Request is a digest of the request that created it, to tell a retry from a reused key.

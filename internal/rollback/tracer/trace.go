@@ -76,7 +76,7 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 	}
 	if !p.GetDry() && rec.State != record.Complete && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
 		old, err := table.HasOldTrace(lead.Replica, &pb.Pass{Id: p.GetId(), Dry: true})
-		if c.Adopt = !old; err != nil {
+		if c.Adopt = !old && (rec.Adoptable || !table.FollowsRepairs(p)); err != nil {
 			return nil, err
 		}
 	}

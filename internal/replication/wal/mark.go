@@ -27,6 +27,9 @@ type bootMark struct {
 	buf   []byte
 	used  int
 	slots map[cluster.GroupID]int
+	// ends has the open log's last entry in each group, even one in doubt, as a record with no entries does not say.
+	// It leaves out floors, which may come down before the doubt ends.
+	ends map[cluster.GroupID]reach
 	// follows says that the open log is the last to have taken part, though it may be in doubt now.
 	follows bool
 }
@@ -71,8 +74,13 @@ func (m *bootMark) vouchesFor(p position) bool {
 	return sequence != 0 && lineage == p.lineage && sequence <= p.sequence && (boot == 0 || boot == m.boot)
 }
 
-// meet is given the end of the log that is being opened.
-func (m *bootMark) meet(p position) {
+// meet is given the end of the log that is being opened, and its groups.
+func (m *bootMark) meet(p position, groups map[cluster.GroupID]*Group) {
+	m.ends = map[cluster.GroupID]reach{}
+	for id, g := range groups {
+		// If the last entry has left the log, its term is at least that of the committed one.
+		m.ends[id] = lastOf(g.Entries, reach{g.State.CommittedTerm, g.State.LastIndex})
+	}
 	m.follows = p.sequence != 0 && m.word(lastAt) == p.lineage && m.word(lastAt+8) <= p.sequence
 }
 

@@ -27,12 +27,16 @@ func (a reach) compare(b reach) int {
 	return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(a.index, b.index))
 }
 
-// reachOf takes end for the log's last entry if there are no entries.
-func reachOf(s *wire.VoterState, entries []*wire.LogEntry, end reach) reach {
+// lastOf takes end for the log's last entry if there are no entries.
+func lastOf(entries []*wire.LogEntry, end reach) reach {
 	if n := len(entries); n > 0 {
-		end = reach{entries[n-1].Term, entries[n-1].Index}
+		return reach{entries[n-1].Term, entries[n-1].Index}
 	}
-	return slices.MaxFunc([]reach{end, {s.FloorTerm, s.FloorIndex}, {s.CommittedTerm, s.CommittedIndex}}, reach.compare)
+	return end
+}
+
+func reachOf(s *wire.VoterState, entries []*wire.LogEntry, end reach) reach {
+	return slices.MaxFunc([]reach{lastOf(entries, end), {s.FloorTerm, s.FloorIndex}, {s.CommittedTerm, s.CommittedIndex}}, reach.compare)
 }
 
 func (m *bootMark) findSlots() {
@@ -52,9 +56,14 @@ func (m *bootMark) put(at int, words ...uint64) {
 }
 
 func (m *bootMark) noteReach(r *wire.LogRecord) {
-	id, last := cluster.GroupID(r.Group), reach{}
+	id := cluster.GroupID(r.Group)
+	if r.Clear {
+		delete(m.ends, id)
+	}
+	m.ends[id] = lastOf(r.Entries, m.ends[id])
+	last := m.ends[id]
 	at, known := m.slots[id]
-	if known {
+	if known && m.reachAt(at).compare(last) > 0 {
 		last = m.reachAt(at)
 	}
 	now := reachOf(r.State, r.Entries, last)

@@ -1,0 +1,81 @@
+package wal
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+)
+
+// A logged state's committed entry lags the log's end, and a start logs states alone.
+func TestTheFirstStartAfterAnEarlierReleaseMarksTheLogsEnd(t *testing.T) {
+	for name, c := range map[string]struct{ steppedBack, doubted, released bool }{
+		"an upgrade":                 {},
+		"a second upgrade":           {steppedBack: true},
+		"a doubt that ends later":    {doubted: true},
+		"entries that left this log": {released: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := onBoot("first")
+			start := func(disk vfs.FS) (*Log, *Group) { return open(t, disk, o.MarkFS) }
+			state := func(last uint64) *wire.VoterState {
+				return &wire.VoterState{Term: 1, LastIndex: last, CommittedTerm: 1, CommittedIndex: last - 1}
+			}
+			write := func(l *Log, index uint64) {
+				must(0, l.Append([]*wire.LogRecord{{Group: 7, State: state(index), Entries: []*wire.LogEntry{{Term: 1, Index: index}}}}))
+			}
+			readMark := func() []byte { return must(readUpTo(o.MarkFS, o.MarkPath, 0, maxMarkBytes)) }
+
+			right := vfs.NewCrashableMem()
+			l, _ := start(right)
+			write(l, 1)
+			write(l, 2)
+			older, found := right.CrashClone(vfs.CrashCloneCfg{}), readMark()
+			write(l, 3)
+			if c.released {
+				must(0, l.startFile(l.current().number+1))
+				must(0, right.Remove(l.path(1, logSuffix)))
+			}
+			must(0, l.Close())
+
+			// The earlier release writes the mark's start, and leaves the rest as it found it.
+			mark := readMark()[:repeatAt]
+			if c.steppedBack {
+				mark = append(mark, found[repeatAt:]...)
+			}
+			if c.doubted {
+				mark[bootAt] = 1
+			}
+			must(must(o.MarkFS.Create(o.MarkPath, vfs.WriteCategoryUnspecified)).Write(mark))
+
+			l, g := start(right)
+			if g.State.Doubtful != c.doubted {
+				t.Fatalf("doubtful is %v", g.State.Doubtful)
+			}
+			if c.doubted {
+				must(0, l.Append([]*wire.LogRecord{{Group: 7, State: state(3)}}))
+			}
+			start(vfs.NewMem())
+			if _, g := start(older); !g.State.Lost {
+				t.Error("a copy that lacks the last entry is not lost")
+			}
+			if _, g := start(right); g.State.Lost {
+				t.Error("the right disk is lost")
+			}
+		})
+	}
+}
+
+func TestAFloorThatCameDownInDoubtIsNotMarked(t *testing.T) {
+	disk, marks := vfs.NewMem(), vfs.NewMem()
+	l, _ := open(t, disk, marks)
+	add(t, l, 1, 1)
+	for _, s := range []*wire.VoterState{{Term: 1, LastIndex: 1, Doubtful: true, FloorTerm: 1, FloorIndex: 9}, {Term: 1, LastIndex: 1}} {
+		must(0, l.Append([]*wire.LogRecord{{Group: 7, State: s}}))
+	}
+	open(t, vfs.NewMem(), marks)
+	if _, g := open(t, disk, marks); g.State.Lost {
+		t.Error("the right disk is lost")
+	}
+}

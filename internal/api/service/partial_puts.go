@@ -2,6 +2,9 @@ package service
 
 import (
 	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -16,15 +19,18 @@ type putInDoubt struct {
 
 type putsInDoubt []putInDoubt
 
-func (p putsInDoubt) with(item int, doubts []readset.Doubt) putsInDoubt {
+func (puts putsInDoubt) with(item int, doubts []readset.Doubt) putsInDoubt {
 	for _, d := range doubts {
-		p = append(p, putInDoubt{d, item, map[uint64]uint64{}})
+		puts = append(puts, putInDoubt{d, item, map[uint64]uint64{}})
 	}
-	return p
+	return puts
 }
 
-// decidePuts looks up what the pages showed, with one read for each moment, and refuses the items that would drop fields.
-func (s *Service) decidePuts(ctx context.Context, puts putsInDoubt, b *batch) {
+// momentsAtOnce lets the reads that meet a lost shard wait for it together.
+const momentsAtOnce = 256
+
+// decide looks up what the pages showed, with one read for each moment, and refuses the items that would drop fields.
+func (puts putsInDoubt) decide(ctx context.Context, get func(context.Context, *recantpb.GetRequest) (*recantpb.GetResponse, error), b *batch) {
 	if len(puts) == 0 {
 		return
 	}
@@ -41,23 +47,32 @@ func (s *Service) decidePuts(ctx context.Context, puts putsInDoubt, b *batch) {
 			}
 		}
 	}
+	var reads errgroup.Group
+	var mu sync.Mutex
+	reads.SetLimit(momentsAtOnce)
 	for at, some := range asking {
-		req := &recantpb.GetRequest{AsOf: at, NoValues: true}
-		for _, p := range some {
-			req.Keys = append(req.Keys, p.Key)
-		}
-		resp, err := s.deps.Records.Get(ctx, req)
-		for i, p := range some {
-			switch {
-			case err != nil:
-				refuse(p, about("reads", err))
-			case resp.Records[i].Error != nil:
-				refuse(p, about("reads", resp.Records[i].Error))
-			default:
-				p.versionAt[at] = resp.Records[i].Version
+		reads.Go(func() error {
+			req := &recantpb.GetRequest{AsOf: at, NoValues: true}
+			for _, p := range some {
+				req.Keys = append(req.Keys, p.Key)
 			}
-		}
+			resp, err := get(ctx, req)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, p := range some {
+				switch {
+				case err != nil:
+					refuse(p, about("reads", err))
+				case resp.Records[i].Error != nil:
+					refuse(p, about("reads", resp.Records[i].Error))
+				default:
+					p.versionAt[at] = resp.Records[i].Version
+				}
+			}
+			return nil
+		})
 	}
+	_ = reads.Wait() // each failure is its items' refusal
 	for _, p := range puts {
 		refuse(p, p.Check(p.versionAt))
 	}

@@ -25,6 +25,7 @@ func AskGrant(ctx context.Context, api recantpb.RecantClient) (Grant, error) {
 }
 
 // CheckWrite returns why a node would refuse a write, whatever its record holds. Like a node, it compacts the value in place.
+// It also refuses a put that a node would judge by history, which the tool's token may not read.
 func (g Grant) CheckWrite(w *recantpb.Write) error {
 	if g.claims == nil {
 		g.claims = &auth.Claims{Roles: auth.AllRoles}
@@ -32,6 +33,9 @@ func (g Grant) CheckWrite(w *recantpb.Write) error {
 	if !hasResolves(w) && !g.claims.Has(auth.Writer) {
 		return forbiddenf("a write without resolves needs the writer role")
 	}
-	_, err := Caller{claims: g.claims}.prepare(w)
+	doubts, err := Caller{claims: g.claims}.prepare(w)
+	if err == nil && len(doubts) > 0 {
+		return recantpb.Invalidf("the put may be built on a part of %.100q; patch it, or declare a read of the whole version that it replaces", w.Key)
+	}
 	return err
 }

@@ -59,7 +59,7 @@ func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.Tran
 				refusals.refuseIf(i, about("reads", s.deps.Clock.Admit(waiting, newest[i])))
 			}
 		}
-		s.decidePuts(ctx, doubts, &refusals)
+		doubts.decide(ctx, s.deps.Records.Get, &refusals)
 		for i := range refusals.refused {
 			all[i] = nil
 		}

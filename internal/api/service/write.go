@@ -40,7 +40,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			}
 		}
 		s.admitReads(ctx, &b)
-		s.decidePuts(ctx, doubts, &b)
+		doubts.decide(ctx, s.deps.Records.Get, &b)
 		s.examineWrites(ctx, c, &b)
 		b.keepOrder()
 		results := s.deps.Records.Write(ctx, by, b.writes)

@@ -1,6 +1,8 @@
 package importer_test
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
@@ -36,5 +38,21 @@ func TestARowThatANodeWouldRefuseStopsTheWholeFile(t *testing.T) {
 		if _, err := c.Get(t.Context(), "a"); got != "invalid" || client.CodeOf(err) != client.CodeNotFound {
 			t.Fatalf("with %s, the rows were %q, and a read of the first got %v", refused, got, err)
 		}
+	}
+}
+
+func TestAPutThatMayBeBuiltOnAPartStopsTheWholeFile(t *testing.T) {
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	_, errPut := c.Put(ctx, client.Write{Key: "p", Value: []byte(`{"a":1}`)})
+	older, errOlder := c.ScanPage(ctx, client.ScanQuery{Prefix: "p"})
+	version, errPatch := c.Patch(ctx, client.Write{Key: "p", Value: []byte(`{"b":1}`), Unconditional: true})
+	part, errPart := c.ScanPage(ctx, client.ScanQuery{Prefix: "p", Fields: []string{"a"}})
+	if err := cmp.Or(errPut, errOlder, errPatch, errPart); err != nil {
+		t.Fatal(err)
+	}
+	row := fmt.Sprintf(`{"op":"put","key":"p","value":{"a":2},"if_version":"%s","read_sets":[%q,%q]}`, version, older.ReadSet(), part.ReadSet())
+	got, _ := load(t, c, rowA+row, intake.Options{}, importer.Options{})
+	if _, err := c.Get(ctx, "a"); got != "invalid" || client.CodeOf(err) != client.CodeNotFound {
+		t.Fatalf("the rows were %q, and a read of the first got %v", got, err)
 	}
 }

@@ -12,6 +12,12 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// ActiveFormat returns that of the newest layout.
+func (c *Control) ActiveFormat(ctx context.Context) (cluster.Format, error) {
+	layout, err := c.ask(ctx, &wire.Amendment{})
+	return layout.ActiveFormat(), changedNothing(err)
+}
+
 // Finalize makes a format active, which all the members in a version of the layout were just seen to support.
 func (c *Control) Finalize(ctx context.Context, format cluster.Format, layoutVersion uint64) error {
 	layout := c.host.Layout()

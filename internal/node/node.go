@@ -280,7 +280,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
 	tasks.Go(func() error { n.service.PayDebts(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
-	tasks.Go(func() error { n.dateReseal(inner); return nil })
+	tasks.Go(func() error { n.noteResealDue(inner); n.dateReseal(inner); return nil })
 	tasks.Go(func() error { n.stopAtCrash(inner, stop); return nil })
 	tasks.Go(func() error {
 		defer stop()

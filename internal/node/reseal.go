@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,15 +18,30 @@ func (n *node) hasFormat4() bool { return n.view.Layout().ActiveFormat() >= clus
 
 func (n *node) resealCopy() folderFile { return folderFile{n.FS, n.FS.PathJoin(n.Dir, resealFile)} }
 
-// openReseal recalls the finalize, or notes what it will change.
+// openReseal recalls what this node knows of the finalize.
 func (n *node) openReseal() {
 	var noted cluster.Reseal
 	if text, err := n.resealCopy().Read(); err != nil || json.Unmarshal(text, &noted) != nil {
 		noted = n.identity.Reseal
 	}
 	n.reseal.Store(&noted)
-	if due := n.identity.ResealDue(); !n.hasFormat4() && noted.At == 0 && due != noted {
-		n.saveReseal(due)
+}
+
+// noteResealDue notes what the finalize will change, once the control group has said that it is yet to come.
+// The node's own layout cannot tell: on a new or an old disk, that may be from long before it.
+func (n *node) noteResealDue(ctx context.Context) {
+	noted, due := *n.reseal.Load(), n.identity.ResealDue()
+	if noted.At != 0 || noted == due {
+		return
+	}
+	for !n.hasFormat4() {
+		if format, err := n.control.ActiveFormat(ctx); err == nil && format < cluster.Format4 {
+			n.saveReseal(due)
+			return
+		}
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return
+		}
 	}
 }
 
@@ -53,6 +69,7 @@ func (n *node) saveReseal(r cluster.Reseal) {
 // resealForJoiner returns what a node that joins now must know of the finalize.
 func (n *node) resealForJoiner() cluster.Reseal {
 	if r := *n.reseal.Load(); n.hasFormat4() && r.InGrace(n.identity, n.host.Clock.Now) {
+		r.At = cmp.Or(r.At, n.host.Clock.Now()) // it stays in the joiner's identity, where each new disk would date it anew
 		return r
 	}
 	return cluster.Reseal{}

@@ -72,3 +72,30 @@ func TestAnAuthorityFromAfterTheFinalizeEndsTheFirstKeyAtOnce(t *testing.T) {
 		want("under it", recantpb.Code_CODE_INVALID)
 	})
 }
+
+func TestANewDiskDoesNotReopenTheFirstKey(t *testing.T) {
+	runResealed(t, func(s *scenario, want func(string, recantpb.Code)) {
+		s.replaceAuthorityAtOnce()
+		m := s.machines[2]
+		for _, path := range []string{dataDir, "/layout", "/reseal"} {
+			m.lose(path)
+		}
+		m.start()
+		s.awaitHealth()
+		want("after a new disk", recantpb.Code_CODE_INVALID)
+	})
+}
+
+func TestANewAuthorityEndsTheFirstKeyInAClusterThatWasNeverUpgraded(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		answer(s, api.Write, &recantpb.WriteRequest{Writes: jobsWrites("rate/a", "rate/b")})
+		page := &recantpb.ScanRequest{Prefix: "rate/", Limit: 1}
+		page.Cursor = answer(s, api.Scan, page).Cursor
+		s.replaceAuthorityAtOnce()
+		for i, m := range s.machines {
+			if _, err := call(m, api.Scan, page); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
+				t.Errorf("node %d gives %v", i+1, err)
+			}
+		}
+	})
+}

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
@@ -71,5 +73,47 @@ func TestABackupThatIsSlowToListDoesNotUndoAFullOne(t *testing.T) {
 	first, _ := original.take(to)
 	flipABit(t, filepath.Join(dir, "pieces", first.Groups[0].History[0].Piece.SHA256.String()+".zst"))
 	original.take(slowToList{to, sync.OnceFunc(func() { must(backup.Take(t.Context(), original.Backups(), to, true, &backup.Progress{})) })})
+	wantSoundNewest(t, to)
+}
+
+// unmounting becomes another shelf just before the first write to a section.
+type unmounting struct {
+	shelf.Shelf
+	under   shelf.Shelf
+	section string
+	gone    atomic.Bool
+}
+
+func (u *unmounting) now() shelf.Shelf {
+	if u.gone.Load() {
+		return u.under
+	}
+	return u.Shelf
+}
+
+func (u *unmounting) Put(ctx context.Context, name string, content []byte) error {
+	if strings.HasPrefix(name, u.section+"/") {
+		u.gone.Store(true)
+	}
+	return u.now().Put(ctx, name, content)
+}
+
+func (u *unmounting) List(ctx context.Context, section string) (map[string]int64, error) {
+	return u.now().List(ctx, section)
+}
+
+func TestABackupFailsIfItsFolderGoesFromUnderIt(t *testing.T) {
+	original, dir := start(t, 1), t.TempDir()
+	to := folderShelf(dir)
+	original.put("loader", 100)
+	first, _ := original.take(to)
+	for _, section := range []string{"pieces", filepath.Base(filepath.Dir(manifestPath(dir, first)))} {
+		original.put("job", 100)
+		place := &unmounting{Shelf: to, under: folderShelf(t.TempDir()), section: section}
+		if _, err := backup.Take(t.Context(), original.Backups(), place, false, &backup.Progress{}); err == nil || !place.gone.Load() {
+			t.Errorf("gone before the %s: %v, and the backup gave %v", section, place.gone.Load(), err)
+		}
+	}
+	original.take(to)
 	wantSoundNewest(t, to)
 }

@@ -110,14 +110,8 @@ func (t *taker) finish(ctx context.Context) ([]hlc.Timestamp, error) {
 	if err != nil {
 		return nil, err
 	}
-	listed, err := t.shelf.List(ctx, pieceSection)
-	if err != nil {
+	if err := t.checkListed(ctx, groups); err != nil {
 		return nil, err
-	}
-	for name := range t.sent.Range {
-		if listed[name.(string)] == 0 {
-			return nil, fmt.Errorf("the place took %s, and does not list it", name)
-		}
 	}
 	if err := t.save(ctx, groups); err != nil {
 		return nil, err
@@ -128,10 +122,34 @@ func (t *taker) finish(ctx context.Context) ([]hlc.Timestamp, error) {
 	} else if !slices.Contains(ids, t.Cut()) {
 		return nil, fmt.Errorf("the place took %s, and does not list it", manifestName(t.Cut()))
 	}
+	// A folder may have been unmounted since, and the manifest then lies where its pieces do not.
+	if err := t.checkListed(ctx, groups); err != nil {
+		return nil, err
+	}
 	if t.Series != t.Checkpoint.Cut {
 		return ids, nil
 	}
 	return ids, t.labelSeries(ctx)
+}
+
+// checkListed requires every piece that the backup rests on, whichever run wrote it. stored is withLists' result.
+func (t *taker) checkListed(ctx context.Context, stored []group) error {
+	listed, err := t.shelf.List(ctx, pieceSection)
+	if err != nil {
+		return err
+	}
+	for i, g := range t.Groups {
+		pieces := slices.Concat(g.Rows, stored[i].Older)
+		for _, r := range g.History {
+			pieces = append(pieces, r.Piece)
+		}
+		for _, p := range pieces {
+			if listed[p.name()] == 0 {
+				return fmt.Errorf("the place took %s, and does not list it; see that it is mounted, and back up again", p.name())
+			}
+		}
+	}
+	return nil
 }
 
 func eachGroup(ctx context.Context, groups []group, do func(ctx context.Context, g int) error) error {

@@ -1,9 +1,11 @@
 package service
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -25,7 +27,6 @@ func AskGrant(ctx context.Context, api recantpb.RecantClient) (Grant, error) {
 }
 
 // CheckWrite returns why a node would refuse a write, whatever its record holds. Like a node, it compacts the value in place.
-// It also refuses a put that a node would judge by history, which the tool's token may not read.
 func (g Grant) CheckWrite(w *recantpb.Write) error {
 	if g.claims == nil {
 		g.claims = &auth.Claims{Roles: auth.AllRoles}
@@ -33,9 +34,16 @@ func (g Grant) CheckWrite(w *recantpb.Write) error {
 	if !hasResolves(w) && !g.claims.Has(auth.Writer) {
 		return forbiddenf("a write without resolves needs the writer role")
 	}
-	doubts, err := Caller{claims: g.claims}.prepare(w)
-	if err == nil && len(doubts) > 0 {
-		return recantpb.Invalidf("the put may be built on a part of %.100q; patch it, or declare a read of the whole version that it replaces", w.Key)
+	onPart := CheckPuts(w)
+	return cmp.Or(Caller{claims: g.claims}.prepareMember(w), onPart)
+}
+
+// CheckPuts refuses a put on a record of which the writes, between them, declare only a part. It also refuses one that
+// a node would judge by history, which a tool's token may not read. Call it before CheckWrite, which expands read sets.
+func CheckPuts(writes ...*recantpb.Write) error {
+	doubts, err := readset.CheckPuts(writes...)
+	if len(doubts) > 0 {
+		return recantpb.Invalidf("the put may be built on a part of %.100q; patch it, or declare a read of the whole version that it replaces", doubts[0].Key)
 	}
 	return err
 }

@@ -56,3 +56,18 @@ func TestAPutThatMayBeBuiltOnAPartStopsTheWholeFile(t *testing.T) {
 		t.Fatalf("the rows were %q, and a read of the first got %v", got, err)
 	}
 }
+
+func TestAPartThatAnotherRowOfTheSetDeclaresStopsTheWholeFile(t *testing.T) {
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	version, errPut := c.Put(ctx, client.Write{Key: "p", Value: []byte(`{"a":1,"b":1}`)})
+	part, errPart := c.Fields("a").Get(ctx, "p")
+	if err := cmp.Or(errPut, errPart); err != nil {
+		t.Fatal(err)
+	}
+	set := fmt.Sprintf(`{"op":"put","key":"p","value":{"a":2},"if_version":"%s","together":"t"}
+{"op":"put","key":"q","value":1,"read_sets":[%q],"together":"t"}`, version, client.ReadSetOf(part))
+	got, _ := load(t, c, rowA+set, intake.Options{}, importer.Options{})
+	if _, err := c.Get(ctx, "a"); got != "invalid invalid" || client.CodeOf(err) != client.CodeNotFound {
+		t.Fatalf("the rows were %q, and a read of the first got %v", got, err)
+	}
+}

@@ -6,11 +6,13 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // applyTogether is apply for rows that are to be written whole or not at all.
 func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outcome) {
+	set[0].Err = cmp.Or(set[0].Err, checkPuts(set))
 	trial := o
 	trial.DryRun, trial.Replay = true, false
 	trial.apply(ctx, c, set)
@@ -35,6 +37,18 @@ func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outc
 			row.Err = err
 		}
 	}
+}
+
+// checkPuts judges each put by all that the set declares, as a node does in a transaction.
+func checkPuts(set []Outcome) error {
+	writes := make([]*recantpb.Write, len(set))
+	for i, row := range set {
+		writes[i] = &recantpb.Write{
+			Op: row.Write.Op, Key: row.Write.Key, IfVersion: uint64(row.Write.IfVersion),
+			Reads: row.Item.GetReads(), Scans: row.Item.GetScans(), ReadSets: row.Item.GetReadSets(),
+		}
+	}
+	return service.CheckPuts(writes...)
 }
 
 // recheckUnchanged keeps a record that has its row's value from excusing that row from a set. The value may be another

@@ -8,10 +8,10 @@
   | What | Rule |
   | --- | --- |
   | History | The prefix must be new, and overlap no earlier one |
-  | Revocations | The policy keeps the former claim, so a revoked token is still known by its old name. The rule of two operators uses that too |
-  | What users handed out | It ends, as a revocation of the new name would miss it. So the caller's token must not go back to a user, and after a provider of 0.1.0 the first signing key must be retired |
-  | Suspensions | The change is refused while an old name is suspended |
+  | Revocations | The policy keeps the former claim, so a revoked token is still known by its old name. The rule of two operators uses that too. A new revocation [must use the new name](old-name-revocation-spares-handed-out.md) |
+  | What users handed out | It ends, as a revocation of the new name would miss it. So the caller's token must not go back to a user |
+  | Suspensions | Each suspended old name [needs a suspended new one](correcting-steps-resume-suspended-job.md) |
 
-- **Left:** The cluster cannot know who may edit a provider's own claims.
+- **Left:** If a provider was set under 0.1.0, [the correction is refused](corrected-claim-spares-tokens-of-0-1-0.md), and the claim must be made read-only at the provider. The cluster cannot know who may edit a provider's own claims.
 - **Cost:** A provider whose administrators assign `preferred_username` must copy it to another claim. After a correction, each user is a new actor with idempotency keys of their own, and suspending the old name stops nobody. No format changes: release 0.2.0 stored the same.
-- **Test:** `TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`, `TestAnEditableSubjectClaimCanBeCorrected` and `TestACorrectedClaimLetsNoRevokedUserIn`, in internal/api/service.
+- **Test:** `TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`, `TestAnEditableSubjectClaimCanBeCorrected` and `TestACorrectedClaimLetsNoRevokedUserIn`, in internal/api/service. `TestAnEditableClaimOfTheFirstReleaseCanBeCorrected` is expected to fail.

@@ -48,7 +48,12 @@ func TestACorrectedClaimLetsNoRevokedUserIn(t *testing.T) {
 	if err := correct(r.admin); err != nil { // the same settings again end nothing
 		t.Fatal(err)
 	}
-	r.wantAll(ok, later)
+	// The old name does not lead to what she has handed out since.
+	_, err := r.Service.Revoke(t.Context(), r.caller(r.admin), &pb.RevokeRequest{Subject: "oidc:ann"})
+	if pb.CodeOf(err) != pb.Code_CODE_INVALID || !strings.Contains(err.Error(), `revoke "sso:" followed by`) {
+		t.Errorf("revoking the old name gave %v", err)
+	}
+	r.wantAll(ok, ann, later)
 	r.revoke("sso:1")
 	r.wantAll(pb.Code_CODE_UNAUTHENTICATED, ann, later)
 }

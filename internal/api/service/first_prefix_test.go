@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -29,7 +30,7 @@ func (s suspendedActors) ListSuspensions(context.Context, records.Author, *recan
 func wantRename(t *testing.T, old, next *auth.Provider, refusal string, suspended ...string) {
 	t.Helper()
 	s := &Service{deps: Deps{Rollbacks: suspendedActors{actors: suspended}}}
-	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, &auth.Policy{Provider: old, Signing: auth.Signing{Oldest: 1}}, next.Naming())
+	err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, &auth.Policy{Provider: old, ProviderOrigin: auth.ProviderOrigin{ID: "traced"}}, next.Naming())
 	if refusal == "" && err != nil || refusal != "" && (recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID || !strings.Contains(err.Error(), refusal)) {
 		t.Errorf("with %q suspended, the change gave %v; want %q", suspended, err, refusal)
 	}
@@ -65,20 +66,36 @@ func TestAFirstSubjectClaimMustNotBeOneThatUsersEdit(t *testing.T) {
 func TestAnEditableSubjectClaimCanBeCorrected(t *testing.T) {
 	editable, corrected := &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "preferred_username"}, &auth.Provider{SubjectPrefix: "sso:"}
 	wantRename(t, editable, corrected, "", "job", "sso:123")
-	wantRename(t, editable, corrected, "resume the old name", "oidc:eve", "sso:123 new-name")
 	for _, prefix := range []string{"oidc:", "oidc:2", "oi"} {
 		wantRename(t, editable, &auth.Provider{SubjectPrefix: prefix}, "give a new subject_prefix")
 	}
 	wantRename(t, editable, &auth.Provider{SubjectPrefix: "sso:", SubjectClaim: "nickname"}, "subject_claim cannot change")
+}
 
-	bare := &auth.Provider{SubjectClaim: "preferred_username"}
-	wantRename(t, bare, corrected, "", "sso:123 new-name")
-	wantRename(t, bare, corrected, "resume the old name", "sso:123")
+func TestACorrectionResumesNobody(t *testing.T) {
+	editable, corrected := &auth.Provider{SubjectPrefix: "oidc:", SubjectClaim: "preferred_username"}, &auth.Provider{SubjectPrefix: "sso:"}
+	wantRename(t, editable, corrected, "", "oidc:eve", `sso:2 new-name of "oidc:eve"`)
+	wantRename(t, editable, corrected, "", "oidc:eve", "oidc:ev", `sso:2 new-name of "oidc:eve", new-name of "oidc:ev"`)
+	wantRename(t, editable, corrected, `new-name of "oidc:eve"`, "oidc:eve", "sso:2 new-name")
+	wantRename(t, editable, corrected, `new-name of "oidc:eve"`, "oidc:eve", `2 new-name of "oidc:eve"`)
+	wantRename(t, editable, corrected, `new-name of "oidc:ev"`, "oidc:eve", "oidc:ev", `sso:2 new-name of "oidc:eve"`)
+}
+
+// correctUntraced corrects the claim of settings from release 0.1.0, whose first signing key has been retired.
+func correctUntraced(t *testing.T, prefix string) error {
+	s := &Service{deps: Deps{Rollbacks: suspendedActors{}}}
+	policy := &auth.Policy{Provider: &auth.Provider{SubjectClaim: "preferred_username", SubjectPrefix: prefix}, Signing: auth.Signing{Generation: 1, Oldest: 1}}
+	return s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, policy, auth.Naming{Claim: "sub", Prefix: "sso:"})
 }
 
 func TestAClaimIsNotCorrectedWhileUntracedTokensMayBeGood(t *testing.T) {
-	policy := &auth.Policy{Provider: &auth.Provider{SubjectClaim: "preferred_username"}}
-	if err := policy.CheckNewClaim("sso:", &auth.Claims{}); err == nil || !strings.Contains(err.Error(), "retire the signing keys") {
-		t.Errorf("the change gave %v", err)
+	for _, prefix := range []string{"", "oidc:"} {
+		if err := correctUntraced(t, prefix); err == nil || !strings.Contains(err.Error(), "release 0.1.0") {
+			t.Errorf("with the prefix %q, the change gave %v", prefix, err)
+		}
 	}
+}
+
+func TestAnEditableClaimOfTheFirstReleaseCanBeCorrected(t *testing.T) {
+	knownbug.Shows(t, "editable-subject-claim-is-accepted", correctUntraced(t, "oidc:"))
 }

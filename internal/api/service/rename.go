@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,7 +32,7 @@ func (s *Service) checkNaming(ctx context.Context, c Caller, p *auth.Policy, nex
 		if err := p.CheckNewClaim(next.Prefix, c.claims); err != nil {
 			return err
 		}
-		return s.checkNoUserIsSuspended(ctx, c, old.Prefix, next.Prefix)
+		return s.checkNewNamesAreSuspended(ctx, c, old.Prefix, next.Prefix)
 	case old.Claim != next.Claim:
 		return errNamingFixed("subject_claim", old.Claim)
 	case old.Prefix != "":
@@ -44,16 +45,48 @@ func errNamingFixed(setting, value string) error {
 	return recantpb.Invalidf("%s cannot change, since history, revocations and suspensions know users by it; keep it %q", setting, value)
 }
 
-// checkNoUserIsSuspended refuses a new claim that would lift a suspension. Only the operator can tell a user's new name.
-func (s *Service) checkNoUserIsSuspended(ctx context.Context, c Caller, oldPrefix, prefix string) error {
+// checkNewNamesAreSuspended refuses a new claim that would lift a suspension. Only the operator can tell a user's new name.
+// The old one stays suspended, as a delegate may still act under it.
+func (s *Service) checkNewNamesAreSuspended(ctx context.Context, c Caller, oldPrefix, prefix string) error {
 	list, err := s.suspensionsForRename(ctx, c)
-	for _, suspension := range list {
-		if strings.HasPrefix(suspension.Actor, oldPrefix) && !isNewName(suspension, prefix) {
-			return recantpb.Invalidf("%q is suspended, and the new subject_claim would lift that; remove the provider, suspend that user's new name with the reason %q, "+
-				"resume the old name, and then give these settings", suspension.Actor, newNameReason)
+	for _, old := range list {
+		reason := fmt.Sprintf("%s of %q", newNameReason, old.Actor)
+		follows := func(next *recantpb.Suspension) bool {
+			return strings.HasPrefix(next.Actor, prefix) && strings.Contains(next.Reason, reason)
+		}
+		if strings.HasPrefix(old.Actor, oldPrefix) && !slices.ContainsFunc(list, follows) {
+			return recantpb.Invalidf("%q is suspended, and the new subject_claim would lift that; leave it so, and first suspend that user's new name too, with the reason '%s'",
+				old.Actor, reason)
 		}
 	}
 	return err
+}
+
+// checkNoUntracedProvider asks history, as the policy does not tell of settings that release 0.1.0 itself removed.
+func (s *Service) checkNoUntracedProvider(ctx context.Context) error {
+	if s.deps.Router.Layout().Format != 0 {
+		return nil
+	}
+	providers, err := s.untracedProviders(ctx)
+	if len(providers) > 0 {
+		return auth.ErrUntracedUsers
+	}
+	return err
+}
+
+// checkNotFormerName refuses to revoke a name from before a correction. That would miss what its user has handed out since.
+func checkNotFormerName(p *auth.Policy, subject string) error {
+	now, _ := p.Naming()
+	if slices.Contains(editableClaims, now.Claim) || strings.HasPrefix(subject, now.Prefix) {
+		return nil
+	}
+	for _, old := range p.FormerNamings {
+		if slices.Contains(editableClaims, old.Claim) && old.Prefix != "" && strings.HasPrefix(subject, old.Prefix) {
+			return recantpb.Invalidf("%q is a name from before subject_claim changed, and revoking it would miss what that user has handed out since; "+
+				"revoke %q followed by the user's claim %q, or a token of the cluster's own by its id", subject, now.Prefix, now.Claim)
+		}
+	}
+	return nil
 }
 
 func (s *Service) suspensionsForRename(ctx context.Context, c Caller) ([]*recantpb.Suspension, error) {

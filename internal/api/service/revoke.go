@@ -41,6 +41,9 @@ func (s *Service) revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequ
 	if (req.Id == "") == (req.Subject == "") {
 		return recantpb.Invalidf("give either a token's id or a subject")
 	}
+	if err := checkNotFormerName(p, req.Subject); err != nil {
+		return err
+	}
 	// A mistyped ID would end the very token that was meant to be kept.
 	err := checkEach("keep", req.Keep, maxKept, func(id string) error {
 		if id == keepProvider {

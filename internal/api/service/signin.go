@@ -52,6 +52,7 @@ func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetPr
 			err = s.checkPrefixIsFree(ctx, p, provider)
 		}
 		if err == nil && p.ChangesClaim(provider) {
+			err = s.checkNoUntracedProvider(ctx)
 			p.NumberRecallsIn(s.deps.Router.Layout().LastRecovery().Epoch)
 			p.RecallUsers(c.claims)
 		}

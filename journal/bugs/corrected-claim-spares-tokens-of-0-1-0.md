@@ -5,5 +5,5 @@
 - **Cause:** Tokens of 0.1.0 name no issuer. Any retirement was taken as proof that none of them was still good.
 - **Fix:** The correction is refused if the policy or its history shows a provider of 0.1.0.
 - **Not built:** Asking for a retirement after the upgrade. By reading, it is not enough: such a token can issue a successor under the new key, whose lineage names no user. Nor can history always tell which tokens users issued, since with no prefix a user could take an operator's name.
-- **Cost:** Such a cluster keeps its claim, which is a known issue. On any other cluster that began in format 1, a correction reads the policy's history.
+- **Cost:** Such a cluster keeps its claim, which is a known issue. A correction reads the policy's history, so it may need the archive.
 - **Test:** `service.TestAClaimIsNotCorrectedWhileUntracedTokensMayBeGood`. The look at history, for a provider that 0.1.0 removed, was checked only on real nodes.

@@ -64,9 +64,6 @@ func (s *Service) checkNewNamesAreSuspended(ctx context.Context, c Caller, oldPr
 
 // checkNoUntracedProvider asks history, as the policy does not tell of settings that release 0.1.0 itself removed.
 func (s *Service) checkNoUntracedProvider(ctx context.Context) error {
-	if s.deps.Router.Layout().Format != 0 {
-		return nil
-	}
 	providers, err := s.untracedProviders(ctx)
 	if len(providers) > 0 {
 		return auth.ErrUntracedUsers

@@ -170,13 +170,17 @@ func (r *Replica) startAsHeir() {
 	}
 }
 
-// inheritedState returns the state of a group that the log has never heard of, if it is an heir that can have promised nothing.
+// inheritedState returns the state of a group that the log has never heard of, if it is an heir that can have promised nothing,
+// or one whose parent is known to have lost something. A parent's number is the lower, so at a start it is there first.
 func (h *Host) inheritedState(id cluster.GroupID) *wire.VoterState {
 	first, err := decodeMembers(h.Store.Group(id).Members())
 	if err != nil || first.Birth == nil { // start reports the error
 		return nil
 	}
 	parent, born := h.Replica(cluster.GroupID(first.Birth.Group)), restart.Incarnations(first.Birth.Incarnations)
+	if parent != nil && parent.voter.Lost {
+		return &wire.VoterState{Doubtful: true, Lost: true}
+	}
 	if parent == nil || parent.voter.Doubtful || parent.voter.Incarnations.Of(h.Self) != born.Of(h.Self) {
 		return nil
 	}

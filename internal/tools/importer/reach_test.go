@@ -2,10 +2,13 @@ package importer_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/tools/importer"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
@@ -70,4 +73,27 @@ func TestAPartThatAnotherRowOfTheSetDeclaresStopsTheWholeFile(t *testing.T) {
 	if _, err := c.Get(ctx, "a"); got != "invalid invalid" || client.CodeOf(err) != client.CodeNotFound {
 		t.Fatalf("the rows were %q, and a read of the first got %v", got, err)
 	}
+}
+
+func TestALargeSetThatPassesTheCheckIsNotRefusedHalfway(t *testing.T) {
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	version, errPut := c.Put(ctx, client.Write{Key: "p", Value: []byte(`{"a":1,"b":1}`)})
+	whole, errWhole := c.Get(ctx, "p")
+	part, errPart := c.Fields("a").Get(ctx, "p")
+	if err := cmp.Or(errPut, errWhole, errPart); err != nil {
+		t.Fatal(err)
+	}
+	var set strings.Builder
+	fmt.Fprintf(&set, `{"op":"put","key":"first","value":1,"read_sets":[%q],"together":"t"}`+"\n", client.ReadSetOf(whole))
+	for i := range 1200 {
+		fmt.Fprintf(&set, `{"op":"put","key":"k%d","value":1,"together":"t"}`+"\n", i)
+	}
+	fmt.Fprintf(&set, `{"op":"put","key":"p","value":{"a":2},"if_version":"%s","together":"t"}
+{"op":"put","key":"last","value":1,"read_sets":[%q],"together":"t"}`, version, client.ReadSetOf(part))
+	got, _ := load(t, c, set.String(), intake.Options{}, importer.Options{})
+	var broken error
+	if strings.Contains(got, "written") && strings.Contains(got, "invalid") {
+		broken = errors.New("the set passed the check, and was written in part")
+	}
+	knownbug.Shows(t, "large-set-passes-check-and-is-divided", broken)
 }

@@ -89,6 +89,8 @@ func correctUntraced(t *testing.T, prefix string) error {
 }
 
 func TestAClaimIsNotCorrectedWhileUntracedTokensMayBeGood(t *testing.T) {
+	// The lack of a prefix is enough, whatever else the policy shows.
+	wantRename(t, &auth.Provider{SubjectClaim: "preferred_username"}, &auth.Provider{SubjectPrefix: "sso:"}, "release 0.1.0")
 	for _, prefix := range []string{"", "oidc:"} {
 		if err := correctUntraced(t, prefix); err == nil || !strings.Contains(err.Error(), "release 0.1.0") {
 			t.Errorf("with the prefix %q, the change gave %v", prefix, err)

@@ -183,7 +183,7 @@ func (s *Source) ReadBackupRows(ctx context.Context, req *recantpb.ReadBackupRow
 	at, layout := &sourcepb.Position{}, s.router.Layout()
 	signed, _ := base64.RawURLEncoding.DecodeString(req.Cursor) // a part of one does not open
 	sent, err := s.notary.OpenOwnRows(signed)
-	if err != nil || strict.Unmarshal(sent.Next, at) != nil || !layout.Has(cluster.NodeID(at.Node)) || !hasShards(layout, at.Group) {
+	if err != nil || strict.Unmarshal(sent.Next, at) != nil || !layout.HasNode(cluster.NodeID(at.Node)) || !hasShards(layout, at.Group) {
 		return nil, recantpb.Invalidf("the cursor is not one from a backup of this cluster")
 	}
 	at.Renew = req.Renew

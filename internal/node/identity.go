@@ -54,7 +54,7 @@ func readStoredIdentity(fs vfs.FS, dir string) (storedIdentity, error) {
 			return storedIdentity{}, fmt.Errorf("%s does not match its checksum, so it is damaged or was edited; put back a copy of this node's own", path)
 		}
 	}
-	if stored.Layout == nil || !stored.Layout.Has(stored.Self) {
+	if stored.Layout == nil || !stored.Layout.HasNode(stored.Self) {
 		return storedIdentity{}, fmt.Errorf("%s names no node of its cluster", path)
 	}
 	return stored, nil

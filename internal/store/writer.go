@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/locks"
@@ -154,6 +155,9 @@ func (w *Writer) rehash(seeds headSeeds) {
 
 // Format returns the format in which fragments are written now. It never falls.
 func (w *Writer) Format() cluster.Format { return w.group.store.opts.ActiveFormat() }
+
+// Has reports whether the fragment may use a feature. Once true, it stays so.
+func (w *Writer) Has(f format.Feature) bool { return w.Format().Has(f) }
 
 // Raise puts the fragment's later stamps above a time.
 func (w *Writer) Raise(above hlc.Timestamp) { w.next = max(w.next, above+1) }

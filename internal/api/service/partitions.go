@@ -39,7 +39,7 @@ func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.
 // checkCanPartition requires that every node can have requests' outcomes follow their keys.
 func (s *Service) checkCanPartition(prefix string) error {
 	layout := s.deps.Router.Layout()
-	return require(layout.ActiveFormat() >= cluster.Supported.Newest || layout.Partitions.Cover(prefix),
+	return require(layout.ActiveFormat() >= cluster.Format4 || layout.Partitions.Cover(prefix),
 		"new partitions need the upgrade to be finished; an operator does that with `recant cluster finalize`")
 }
 

@@ -162,7 +162,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 	}
 	for _, n := range c.Nodes {
 		switch {
-		case next.Has(n.ID):
+		case next.HasNode(n.ID):
 			next.Nodes[n.ID-1] = n
 		case int(n.ID) == len(next.Nodes)+1:
 			next.Nodes = append(next.Nodes, n)
@@ -181,7 +181,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 		return nil, errBadChanges
 	}
 	for _, g := range next.WithControl() {
-		if slices.ContainsFunc(next.Holders(g), func(id NodeID) bool { return !next.Has(id) }) {
+		if slices.ContainsFunc(next.Holders(g), func(id NodeID) bool { return !next.HasNode(id) }) {
 			return nil, errBadChanges
 		}
 	}

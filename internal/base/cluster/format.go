@@ -5,15 +5,12 @@ import (
 	"math"
 	"runtime/debug"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Format numbers a generation of all that nodes store and send to each other.
-//
-// A cluster has one active format, which is in its layout. A node writes and speaks only that, whatever
-// else its build supports, so builds can be mixed and put back. Only an operator's finalize raises it.
-// Code that adds a field, a kind of row or a message must therefore ask Layout.ActiveFormat first.
-type Format uint8
+type Format = format.Number
 
 // FirstRolling is the first format that was chosen in this way. Builds read what format 1 stored, but
 // neither write nor speak it.
@@ -42,7 +39,7 @@ func (r Formats) String() string {
 }
 
 // Supported are the formats in which this build can take part.
-var Supported = Formats{Oldest: FirstRolling, Newest: Format4}
+var Supported = Formats{Oldest: FirstRolling, Newest: format.Newest}
 
 // Release names this build. Go stamps a build with its tag, or else with its commit's date and hash.
 func Release() string {
@@ -62,6 +59,9 @@ func CheckReadable(what string, f Format) error {
 
 // ActiveFormat returns the format that nodes write.
 func (l *Layout) ActiveFormat() Format { return max(l.Format, FirstRolling) }
+
+// Has reports whether nodes may write and send a feature. Once true, it stays so.
+func (l *Layout) Has(f format.Feature) bool { return l.ActiveFormat().Has(f) }
 
 // CheckFit returns an error unless a build with these formats can be a member.
 func (l *Layout) CheckFit(node string, formats Formats) error {

@@ -149,14 +149,14 @@ type Move struct {
 
 // Node returns the node with the given ID. One that joined after this version has only a name.
 func (l *Layout) Node(id NodeID) Node {
-	if !l.Has(id) {
+	if !l.HasNode(id) {
 		return Node{ID: id, Name: fmt.Sprint("#", id)}
 	}
 	return l.Nodes[id-1]
 }
 
-// Has reports whether a node had joined by this version.
-func (l *Layout) Has(id NodeID) bool { return id > 0 && int(id) <= len(l.Nodes) }
+// HasNode reports whether a node had joined by this version.
+func (l *Layout) HasNode(id NodeID) bool { return id > 0 && int(id) <= len(l.Nodes) }
 
 // Named returns the node with the given name. Names are never reused.
 func (l *Layout) Named(name string) (Node, error) {

@@ -146,7 +146,7 @@ func (s *survey) keep(epoch Epoch) error {
 			s.fenced = append(s.fenced, r.Node)
 			return true
 		}
-		return !s.layout.Has(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
+		return !s.layout.HasNode(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
 	})
 	s.firsts = firstNodesOf(s.reports, epoch)
 	for _, report := range s.reports {

@@ -64,7 +64,7 @@ func (s *survey) seat(g cluster.GroupID, first []cluster.NodeID) (seated []clust
 	wanted := s.layout.Wanted(g)
 	add := func(nodes ...cluster.NodeID) {
 		for _, id := range nodes {
-			if len(seated) < len(wanted) && !slices.Contains(seated, id) && s.layout.Has(id) && s.layout.Node(id).State != cluster.Removed {
+			if len(seated) < len(wanted) && !slices.Contains(seated, id) && s.layout.HasNode(id) && s.layout.Node(id).State != cluster.Removed {
 				seated = append(seated, id)
 			}
 		}

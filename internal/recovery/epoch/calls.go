@@ -117,7 +117,7 @@ func (k *Keeper) askNode(ctx context.Context, id cluster.NodeID, req request) (r
 
 // nodeOf also knows the nodes in others' reports. With no control group, or across epochs, this node's layout may lack them.
 func (k *Keeper) nodeOf(id cluster.NodeID) cluster.Node {
-	if widest := k.widest.Load(); widest != nil && !k.Layout().Has(id) {
+	if widest := k.widest.Load(); widest != nil && !k.Layout().HasNode(id) {
 		return widest.Node(id)
 	}
 	return k.Layout().Node(id)

@@ -112,7 +112,7 @@ func (rt *Router) leaderOf(g cluster.GroupID) cluster.NodeID {
 }
 
 func (rt *Router) hint(g cluster.GroupID, leader cluster.NodeID) {
-	if (leader == 0 || rt.Layout().Has(leader)) && rt.hints[g].Swap(uint32(leader)) != uint32(leader) {
+	if (leader == 0 || rt.Layout().HasNode(leader)) && rt.hints[g].Swap(uint32(leader)) != uint32(leader) {
 		rt.hintEpoch.Add(1)
 	}
 }

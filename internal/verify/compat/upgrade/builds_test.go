@@ -27,7 +27,7 @@ const (
 	firstRelease  = "2c32cb6"
 	secondRelease = "8c464cd"
 	thirdRelease  = "f380cd7"
-	newestFormat  = 4
+	newestFormat  = 5
 )
 
 // fromEachRollingRelease runs a test for each release that can share a cluster with this build, and gives it that release's format.

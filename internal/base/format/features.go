@@ -1,0 +1,21 @@
+package format
+
+// Feature is something that nodes store or send, and that the last release would refuse. Its value is the first format that has it.
+//
+// Once that format is Previous, the feature is always there: delete its line, and the code for its absence.
+type Feature Number
+
+// Each is a line such as "Name Feature = 5", under a comment that says what it adds.
+const (
+// Records and transactions.
+
+// Rollbacks and conflicts.
+
+// The store.
+
+// Replication and recovery.
+
+// The layout and settings.
+
+// Access.
+)

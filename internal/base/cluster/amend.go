@@ -1,30 +1,59 @@
 package cluster
 
 import (
+	"encoding/json"
 	"errors"
 	"maps"
 	"reflect"
 	"slices"
-	"time"
-
-	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// Every field of a layout is compared and sent whole, unless it is named below: those that are fixed within an
+// epoch are never sent, and the large ones are sent in parts. So a new field needs no code here, and cannot be dropped.
+
+// fields is a Layout without its methods.
+type fields Layout
+
+// withFixed returns f with the fields of another that only a recovery, or the making of a cluster, can set.
+func (f fields) withFixed(of fields) fields {
+	f.ID, f.Shards, f.Recoveries, f.InheritedGaps, f.LogEnds = of.ID, of.Shards, of.Recoveries, of.InheritedGaps, of.LogEnds
+	return f
+}
+
+// withLarge returns f with the fields of another that grow with the cluster.
+func (f fields) withLarge(of fields) fields {
+	f.Nodes, f.Groups, f.Control, f.Placed, f.Ranges, f.Former = of.Nodes, of.Groups, of.Control, of.Placed, of.Ranges, of.Former
+	return f
+}
+
+// whole returns the fields that are sent whole.
+func (l *Layout) whole() fields { return fields(*l).withFixed(fields{}).withLarge(fields{}) }
+
+// text encodes some fields, so that what is compared is just what would be sent.
+func (f fields) text() string {
+	text, _ := json.Marshal(f) // no field can fail
+	return string(text)
+}
+
+func (l *Layout) fixedText() string { return fields{Epoch: l.Epoch}.withFixed(fields(*l)).text() }
+
+var errFixed = errors.New("an amendment cannot change what is fixed within an epoch")
 
 // Amend returns the next version, which is what edit makes of a draft, or l itself if that is no different.
 func (l *Layout) Amend(edit func(draft *Layout) error) (*Layout, error) {
 	next := l.draft()
 	next.Version++
+	unedited := next.whole().text()
 	if err := edit(next); err != nil {
 		return nil, err
+	}
+	if next.fixedText() != l.fixedText() {
+		return nil, errFixed
 	}
 	if next.ReplaceAfter != l.ReplaceAfter || !reflect.DeepEqual(next.Archive, l.Archive) || next.LeastGroups != l.LeastGroups {
 		next.Configured = next.Version
 	}
-	changed := next.Configured != l.Configured || next.Format != l.Format || len(next.Gaps) != len(l.Gaps) ||
-		next.Declaring != l.Declaring || !slices.Equal(next.Partitions, l.Partitions) ||
-		!slices.Equal(next.Planned, l.Planned) || !slices.Equal(next.Dividing, l.Dividing) ||
-		!maps.EqualFunc(next.Moves, l.Moves, func(a, b Move) bool { return reflect.DeepEqual(a, b) })
+	changed := next.whole().text() != unedited
 	for i := range next.Nodes {
 		if i >= len(l.Nodes) || next.Nodes[i] != l.Nodes[i] {
 			next.Nodes[i].Changed, changed = next.Version, true
@@ -41,7 +70,7 @@ func (l *Layout) Amend(edit func(draft *Layout) error) (*Layout, error) {
 	return next, nil
 }
 
-// draft returns a copy that shares only the ranges, the branches and the lists of groups and replicas, which are replaced and never changed.
+// draft returns a copy that has its own Nodes, Groups, Placed and Moves. Any other list or map is replaced and never changed.
 func (l *Layout) draft() *Layout {
 	d := *l
 	d.Nodes, d.Groups, d.Placed, d.Moves = slices.Clone(l.Nodes), slices.Clone(l.Groups), map[GroupID]uint64{}, map[GroupID]Move{}
@@ -87,41 +116,17 @@ func SameNodes(a, b []NodeID) bool { return len(a) == len(b) && len(Without(a, b
 // Changes lead from one version of a layout to a later one. Their size is that of what changed, so
 // a large cluster does not send every node its whole layout at each step.
 type Changes struct {
-	Epoch           string               `json:"epoch,omitempty"`
-	From            uint64               `json:"from"`
-	Version         uint64               `json:"version"`
-	ReplaceAfter    time.Duration        `json:"replace_after_ns"`
-	Archive         Archive              `json:"archive,omitzero"`
-	Format          Format               `json:"format,omitempty"`
-	Nodes           []Node               `json:"nodes,omitempty"`
-	Wanted          map[GroupID][]NodeID `json:"wanted,omitempty"`
-	Placed          map[GroupID]uint64   `json:"placed,omitempty"`
-	Moves           map[GroupID]Move     `json:"moves,omitempty"`
-	Dividing        []GroupID            `json:"dividing,omitempty"`
-	Planned         Ranges               `json:"planned,omitempty"`
-	LeastGroups     uint32               `json:"least_groups,omitempty"`
-	Configured      uint64               `json:"configured,omitempty"`
-	Gaps            []Gap                `json:"gaps,omitempty"`
-	InheritedEpochs uint64               `json:"inherited_epochs,omitempty"`
-	Branches        Branches             `json:"branches,omitempty"`
-	BranchTerm      uint64               `json:"branch_term,omitempty"`
-	Partitions      recantpb.Partitions  `json:"partitions,omitempty"`
-	Declaring       Declaration          `json:"declaring,omitzero"`
-
-	PartitionedAt map[string]hlc.Timestamp `json:"partitioned_at,omitempty"`
-	// Ranges and Former are whole, and are left out unless a group has been split since From.
-	Ranges Ranges `json:"ranges,omitempty"`
-	Former Ranges `json:"former,omitempty"`
+	From uint64 `json:"from"`
+	// Nodes and Placed have only what has changed. Ranges and Former are whole, and are left out unless a group has been split since From.
+	fields
+	// Wanted stands for Groups and Control.
+	Wanted map[GroupID][]NodeID `json:"wanted,omitempty"`
 }
 
 // Since returns the changes after an earlier version.
 func (l *Layout) Since(version uint64) *Changes {
-	c := &Changes{
-		From: version, Version: l.Version, ReplaceAfter: l.ReplaceAfter, Archive: l.Archive, Format: l.Format, Moves: l.Moves,
-		Wanted: map[GroupID][]NodeID{}, Placed: map[GroupID]uint64{}, Planned: l.Planned, Dividing: l.Dividing, LeastGroups: l.LeastGroups, Configured: l.Configured,
-		Epoch: l.Epoch, Gaps: l.Gaps, InheritedEpochs: l.InheritedEpochs,
-		Branches: l.Branches, BranchTerm: l.BranchTerm, Partitions: l.Partitions, Declaring: l.Declaring, PartitionedAt: l.PartitionedAt,
-	}
+	c := &Changes{From: version, fields: l.whole(), Wanted: map[GroupID][]NodeID{}}
+	c.Placed = map[GroupID]uint64{}
 	if len(l.Former) > 0 && slices.ContainsFunc(l.Ranges, func(r Range) bool { return r.Epoch > version }) {
 		c.Ranges, c.Former = l.Ranges, l.Former
 	}
@@ -151,12 +156,7 @@ func (l *Layout) With(c *Changes) (*Layout, error) {
 	if c.From > l.Version {
 		return nil, errBadChanges
 	}
-	next := l.draft()
-	next.InheritedEpochs = c.InheritedEpochs
-	next.Version, next.ReplaceAfter, next.Format, next.Moves, next.Configured = c.Version, c.ReplaceAfter, c.Format, c.Moves, c.Configured
-	next.Archive, next.Planned, next.Dividing, next.LeastGroups = c.Archive, c.Planned, c.Dividing, c.LeastGroups
-	next.Gaps, next.Branches, next.BranchTerm = c.Gaps, c.Branches, c.BranchTerm
-	next.Partitions, next.Declaring, next.PartitionedAt = c.Partitions, c.Declaring, c.PartitionedAt
+	next := new(Layout(c.withFixed(fields(*l)).withLarge(fields(*l.draft()))))
 	if len(c.Ranges) > 0 {
 		next.Ranges, next.Former = c.Ranges, c.Former
 	}

@@ -69,9 +69,9 @@ func (n Node) Usable() bool { return n.State == Active && !n.Dead }
 // It says where replicas are wanted. Who votes is decided in each group's own log, which follows
 // it. But every member of a group is among the group's Holders in the newest layout.
 type Layout struct {
-	ID      string `json:"id"`
+	ID      string `json:"id,omitzero"`
 	Version uint64 `json:"version"`
-	Shards  uint32 `json:"shards"`
+	Shards  uint32 `json:"shards,omitzero"`
 	// Epoch is the recovery.Epoch to which the layout belongs. Versions of different epochs are never compared.
 	Epoch string `json:"epoch,omitempty"`
 	// Format is zero in a cluster that began in format 1, until its first finalize. See ActiveFormat.
@@ -84,9 +84,9 @@ type Layout struct {
 	// Configured is the version that last changed those three settings, or zero for the first.
 	Configured uint64 `json:"configured,omitempty"`
 	// Nodes[i] has the ID i+1.
-	Nodes []Node `json:"nodes"`
+	Nodes []Node `json:"nodes,omitzero"`
 	// Ranges says which shards each group holds.
-	Ranges Ranges `json:"ranges"`
+	Ranges Ranges `json:"ranges,omitzero"`
 	// Partitions, with Ranges, say which group holds a key. Declaring is set while the groups are agreeing on more.
 	Partitions recantpb.Partitions `json:"partitions,omitempty"`
 	Declaring  Declaration         `json:"declaring,omitzero"`
@@ -99,8 +99,8 @@ type Layout struct {
 	Dividing []GroupID `json:"dividing,omitempty"`
 	// Groups lists each group's wanted replicas, the preferred leader first, and Control the control group's.
 	// It is by number, so it has the former groups too, with their last replicas.
-	Groups  [][]NodeID `json:"groups"`
-	Control []NodeID   `json:"control"`
+	Groups  [][]NodeID `json:"groups,omitzero"`
+	Control []NodeID   `json:"control,omitzero"`
 	// Placed has the version that last changed each group's list, unless that was the first.
 	Placed map[GroupID]uint64 `json:"placed,omitempty"`
 	// Moves has the groups whose members are not yet known to be the wanted ones.

@@ -48,6 +48,9 @@ func (c *Client) Commit(ctx context.Context, t Transaction) (Committed, error) {
 
 // CommitEach applies any number of transactions, each on its own and in any order, and returns their results.
 func (c *Client) CommitEach(ctx context.Context, transactions []Transaction) []Committed {
+	if c.runs.inside() {
+		return slices.Repeat([]Committed{{Err: errChangeInRun}}, len(transactions))
+	}
 	b := batch{client: c, items: make([]item, len(transactions)), results: make([]Result, len(transactions)), retry: c.newRetrier()}
 	all, count := make([]int, len(transactions)), 0
 	for i, m := range transactionMessages(transactions, actorOf(ctx)) {

@@ -17,8 +17,10 @@ import (
 //
 // Edits of a busy record take turns, as [Client.Update]'s do. So a run may be given a value that is then not
 // saved. Then, or if the record's leader changes, that run saves nothing, its result is dropped, and fn runs again.
+//
+// Inside fn, the client's own writes are CodeInvalid, and so is any client's Edit, Transact or Update.
 func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
-	if err := refuseContextKey(ctx, "an edit"); err != nil {
+	if err := refuseRun(ctx, "an edit"); err != nil {
 		return err
 	}
 	retry, turn := c.newRetrier(), time.Duration(0)
@@ -26,7 +28,7 @@ func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
 	for {
 		e := &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newView()}
 		e.takePlainTurn(turnFirstAt)
-		err := fn(e)
+		err := e.run(func() error { return fn(e) })
 		if e.outrunOn == "" || !raced(err) {
 			err = cmp.Or(e.proveOffer(), err)
 		}
@@ -59,6 +61,7 @@ type Editor struct {
 	read     view
 	outrunOn string // a key that someone else changed between our read and our save
 	saves    saves
+	ended    bool
 	// turn is how long a turn it asks for. The time since began is its own work, and no wait for a turn.
 	turn                  time.Duration
 	began                 time.Time
@@ -66,6 +69,13 @@ type Editor struct {
 	plainTurns            []string // the keys at which it has waited for one
 	gaveUpTurnAt          string
 	offer                 *recantpb.Record // came with the turn, and is not yet known to have been real
+}
+
+// run calls the function that has this handle, which ends with it.
+func (e *Editor) run(fn func() error) (err error) {
+	defer func() { e.ended = true }()
+	e.client.runs.call(func() { err = fn() })
+	return err
 }
 
 // Put replaces a record that the edit has read whole, or creates one.
@@ -82,6 +92,9 @@ func errOnlyInPart(key string) error {
 }
 
 func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
+	if e.ended {
+		return 0, errEnded
+	}
 	base, known := e.read.baseOf(key)
 	if err := e.read.checkOneState(key); err != nil {
 		e.saves.note(key, 0, err)

@@ -84,7 +84,7 @@ func (l *list) holds(record Record) bool {
 }
 
 func (l *list) fetch(cursor string) (Snapshot, error) {
-	if err := l.editor.proveOffer(); err != nil {
+	if err := l.editor.beforeRead(); err != nil {
 		return Snapshot{}, err
 	}
 	page, err := l.ask(cursor)

@@ -144,7 +144,8 @@ func TestAnEditRunsAgainIfAnAbsentRecordAppearsBetweenItsReads(t *testing.T) {
 				}
 				_, _ = e.Get(key)
 				if runs == 1 && saveName == "put after a deletion" {
-					_, err := c.Delete(t.Context(), client.Write{Key: key, Overwrite: true})
+					var err error
+					meanwhile(func() { _, err = c.Delete(t.Context(), client.Write{Key: key, Overwrite: true}) })
 					wantCode(t, err, 0)
 				}
 				_, err := save(e, key, []byte(`{"n":1}`))

@@ -157,5 +157,6 @@ func (e *Editor) sendPlain(w Write) (Version, error) {
 	if (e.client.busy.has(w.Key) || w.Key == e.gaveUpTurnAt) && !e.saves.any() {
 		e.takePlainTurn(w.Key)
 	}
-	return e.client.writeOne(e.ctx, w.Op, w)
+	result := e.client.write(e.ctx, []Write{w})[0]
+	return result.Version, result.Err
 }

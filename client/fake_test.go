@@ -383,9 +383,11 @@ func overwrite(key, value string) client.Write {
 	return client.Write{Op: client.OpPut, Key: key, Value: []byte(value), Overwrite: true}
 }
 
-func mustPut(t testing.TB, c *client.Client, key, value string) client.Version {
+// mustPut may also be a rival's write, amid a function's run.
+func mustPut(t testing.TB, c *client.Client, key, value string) (version client.Version) {
 	t.Helper()
-	version, err := c.Put(t.Context(), overwrite(key, value))
+	var err error
+	meanwhile(func() { version, err = c.Put(t.Context(), overwrite(key, value)) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -167,7 +167,7 @@ func (on stage) run(s script, h handle, o *outcome) (err error) {
 	for _, next := range s.Steps {
 		key, value := on.key(s, next.Key), s.document(next.leaves())
 		if next.Do == "rival" && o.Runs == 1 {
-			on.interfere(key, value, next.Value == 0)
+			meanwhile(func() { on.interfere(key, value, next.Value == 0) })
 		}
 		if next.Do == "rival" || err != nil {
 			continue

@@ -32,7 +32,7 @@ func TestEditsAndTransactionsDeclareTheirLookups(t *testing.T) {
 	_, err = c.Transact(ctx, func(tx *client.Tx) error {
 		found := collect(t, tx.Query(first))
 		if runs++; runs == 1 {
-			wantCode(t, c.Write(ctx, []client.Write{overwrite(found[0].Key, `{"day":5}`)})[0].Err, 0)
+			mustPut(t, c, found[0].Key, `{"day":5}`)
 		}
 		return tx.Put("checked", fmt.Append(nil, len(found)))
 	})

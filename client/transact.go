@@ -18,8 +18,10 @@ import (
 // Transact runs fn, and then applies all that it saved or nothing. Every record that it read at present must be
 // unchanged by then, and is declared on every save. Otherwise fn runs again, for up to RetryFor. So it does
 // if it fails after reading records that have since changed.
+//
+// Inside fn, the client's own writes are CodeInvalid, and so is any client's Edit, Transact or Update.
 func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, error) {
-	if err := refuseContextKey(ctx, "Transact"); err != nil {
+	if err := refuseRun(ctx, "Transact"); err != nil {
 		return Committed{}, err
 	}
 	retry, turn, losses := c.newRetrier(), time.Duration(0), map[string]int{}
@@ -32,8 +34,7 @@ func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, e
 		for _, key := range turnsFirst {
 			tx.reader.takePlainTurn(key)
 		}
-		err := fn(tx)
-		result, err := tx.finish(err)
+		result, err := tx.finish(tx.reader.run(func() error { return fn(tx) }))
 		if tx.outrunOn == "" || !retry.wait(ctx) {
 			return result, err
 		}
@@ -57,14 +58,12 @@ type Tx struct {
 	writes []Write
 	// peeks are checked only if the run saves their keys.
 	peeks []Record
-	ended bool
 
 	outrunOn string
 }
 
 // finish commits the run or, if it has failed or saved nothing, sees whether what it read still holds.
 func (tx *Tx) finish(failure error) (result Committed, err error) {
-	tx.ended = true
 	if err = tx.checkView(); err != nil {
 		return result, err
 	}
@@ -148,6 +147,9 @@ func (tx *Tx) GetMany(keys []string) ([]Record, error) {
 
 // load is GetMany for records that the function is not shown.
 func (tx *Tx) load(keys ...string) ([]Record, error) {
+	if tx.reader.ended {
+		return nil, errEnded
+	}
 	if unseen := slices.DeleteFunc(slices.Clone(keys), tx.has); len(unseen) > 0 {
 		tx.takeTurns(slices.Values(unseen))
 		found, err := tx.reader.client.GetMany(tx.reader.ctx, unseen)
@@ -186,6 +188,9 @@ func (tx *Tx) record(key string) Record {
 
 // GetAsOf is [Client.GetAsOf]. What it reads is declared and not checked.
 func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
+	if tx.reader.ended {
+		return Record{}, errEnded
+	}
 	if asOf == 0 && tx.has(key) {
 		return tx.Get(key)
 	}
@@ -259,8 +264,8 @@ func (tx *Tx) Delete(key string) error {
 
 // save notes a write that leaves a value. A key's several saves become one.
 func (tx *Tx) save(w Write, value []byte) error {
-	if tx.ended {
-		return recantpb.Invalidf("the transaction's function has returned, so %q would not be saved", w.Key)
+	if tx.reader.ended {
+		return errEnded
 	}
 	read := &tx.reader.read
 	if _, again := tx.saved[w.Key]; again {

@@ -19,8 +19,7 @@ func TestTransactions(t *testing.T) {
 	c := dial(t, client.Config{Addrs: []string{nodes.Layout.Nodes[0].GRPC}, Token: nodes.Token})
 	wantCode(t, c.Partition(ctx, "p/"), 0)
 	set := func(key, value string) {
-		_, err := c.Put(ctx, client.Write{Key: key, Value: []byte(value), Overwrite: true})
-		wantCode(t, err, 0)
+		mustPut(t, c, key, value)
 	}
 
 	t.Run("a run sees its own saves, which become one change each", func(t *testing.T) {

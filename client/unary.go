@@ -67,6 +67,9 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 		ctx = withText(ctx, recantpb.AllKeysHeader, strconv.Itoa(grants))
 	}
 	if mutating[method] {
+		if c.runs.inside() {
+			return errChangeInRun
+		}
 		key := contextKey(ctx)
 		if key == "" {
 			key = rand.Text()

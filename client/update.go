@@ -21,9 +21,9 @@ var errChainBroken = recantpb.Errorf(CodeVersionMismatch, "the write that this o
 // share a turn. Each change gets the result of the one before it, without waiting for that to commit,
 // and makes a version of its own. So change may be given a value that then fails to be saved, as when
 // a node dies. Its result or error is then dropped and it runs again, for up to RetryFor. It must be
-// quick, have no other effects, leave its argument as it is, and not call Update.
+// quick, have no other effects, and leave its argument as it is. It is refused what [Client.Edit]'s function is.
 func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) ([]byte, error)) (Version, error) {
-	if err := refuseContextKey(ctx, "an update"); err != nil {
+	if err := refuseRun(ctx, "an update"); err != nil {
 		return 0, err
 	}
 	if cmp.Or(w.Op, OpPut) != OpPut || w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IfNew || w.IdempotencyKey != "" || w.Resolves != "" {
@@ -60,7 +60,7 @@ func (c *Client) tryUpdate(ctx context.Context, w Write, change func([]byte) ([]
 	for {
 		select {
 		case value := <-u.offer:
-			if value, declined = change(value); declined == nil {
+			if c.runs.call(func() { value, declined = change(value) }); declined == nil {
 				// If a node's refusal of it were lost, the writes behind it would be left with an unknown outcome.
 				value, declined = jsondoc.Compact(bytes.Clone(value))
 			}

@@ -28,7 +28,9 @@ func TestWhatTheModelLeavesOutOfTransactions(t *testing.T) {
 		invoice = func(tx *client.Tx) error {
 			counter, err := tx.Get("p/{1}/counter")
 			if runs++; runs == 1 {
-				wantCode(t, transact(invoice), 0)
+				var err error
+				meanwhile(func() { err = transact(invoice) })
+				wantCode(t, err, 0)
 			}
 			number, _ := addOne(counter.Value)
 			return cmp.Or(err, tx.Put("p/{1}/"+string(number), number), tx.Put("p/{1}/counter", number)) // the node names the first that fails

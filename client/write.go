@@ -41,6 +41,13 @@ func (c *Client) writeOne(ctx context.Context, op Op, w Write) (Version, error) 
 // Write applies any number of writes, each on its own, and returns their results in order.
 // Writes to one key are applied in the order given, though any may fail.
 func (c *Client) Write(ctx context.Context, writes []Write) []Result {
+	if c.runs.inside() {
+		return slices.Repeat([]Result{{Err: errChangeInRun}}, len(writes))
+	}
+	return c.write(ctx, writes)
+}
+
+func (c *Client) write(ctx context.Context, writes []Write) []Result {
 	b := c.newBatch(laneFor(len(writes)), writes, actorOf(ctx))
 	waves := b.wavesOf(writes)
 	b.dateKeys(writes, waves[0])

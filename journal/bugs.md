@@ -194,6 +194,11 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [The empty disk of a node that was away kept two rebooted ones in doubt](bugs/away-nodes-empty-disk-blocks-reboots.md).
 - [A replica that lags gets nothing from one that heals](bugs/laggard-gets-nothing-from-healing-replica.md).
 - [One lagging follower could have its two healthy peers killed for want of memory](bugs/lagging-follower-fills-leaders-memory.md).
+- [A transaction inside another was applied at every run of the outer one](bugs/nested-transaction-applies-many-times.md).
+- [An async function ran outside its edit or transaction](bugs/python-async-function-skips-guards.md).
+- [Python's read took a string for a list of one-letter keys](bugs/python-read-splits-one-key.md).
+- [A field that was named by an Enum's member came back empty](bugs/python-enum-field-reads-nothing.md).
+- [The Python client dropped the path of its URL](bugs/python-drops-url-path.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).
 - [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).

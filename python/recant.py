@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import bisect
 import contextlib
+import contextvars
 import copy
 import copyreg
 import functools
 import http.client
+import inspect
 import ipaddress
 import json
 import operator
@@ -64,6 +66,8 @@ _BUSY_S, _LEAST_TURN_S = 2, 0.05
 _LOSSES_BEFORE_HOLDING = 3
 # The caller's own context may turn a number that does not fit into NaN.
 _EXACT = Context(traps=[InvalidOperation])
+# The run whose function this thread or task is inside. A task that the function starts inherits it, and may outlive it.
+_RUN: contextvars.ContextVar[Editor | None] = contextvars.ContextVar("recant_run", default=None)
 
 
 class Error(Exception):
@@ -258,7 +262,7 @@ def _encode(value: Any) -> str:
     if isinstance(value, (list, tuple)):
         return "[" + ",".join(map(_encode, value)) + "]"
     if isinstance(value, Decimal) and value.is_finite():
-        return str(value)
+        return str(Decimal(value))  # an Enum's own str is its name
     if isinstance(value, RawNumber):
         return value.text
     return json.dumps(value, allow_nan=False)
@@ -282,9 +286,40 @@ def _fields(options: dict) -> dict:
     return {name.rstrip("_"): value for name, value in options.items()}
 
 
+def _listed(names: Iterable[str]) -> list[str]:
+    """Return keys or names as a list. A string is one of them, not one for each letter."""
+    return [names] if isinstance(names, str) else list(names)
+
+
 def _names(fields: Iterable[str] | None) -> list[str] | None:
-    """Return a list of fields' names. A string is one name, not a name for each letter."""
-    return None if fields is None else [fields] if isinstance(fields, str) else list(fields)
+    return None if fields is None else _listed(fields)
+
+
+def _query_string(query: dict) -> str:
+    """Spell each value as a body would. urlencode alone sends any object's str, which for an Enum's member is its name."""
+    pairs = []
+    for name, value in query.items():
+        if value is None:
+            continue
+        items = list(value) if isinstance(value, Iterable) and not isinstance(value, (str, bytes)) else [value]
+        if not items:  # it would vanish, and so match everything
+            raise Error("invalid", f"{name} is empty; leave it out if it should not apply")
+        for item in items:
+            if not isinstance(item, (str, bytes, int, float, Decimal)):
+                raise TypeError(f"{name} takes text or a number, not {item!r}")
+            pairs.append((name.encode(), item if isinstance(item, bytes) else (item if isinstance(item, str) else _encode(item)).encode()))
+    return urllib.parse.urlencode(pairs)
+
+
+def _current_run() -> Editor | None:
+    run = _RUN.get()
+    return None if run is None or run._ended else run
+
+
+def _refuse_nested_run() -> None:
+    if _current_run():
+        raise Error("invalid", "an edit or a transaction cannot begin inside the function of another, "
+                               "as it would be applied each time that the function runs; pass the handle down")
 
 
 def _index_path(name: str) -> str:
@@ -335,11 +370,11 @@ def _only_key(path: str, body: dict | None) -> str | None:
 
 def _parse_url(url: str) -> urllib.parse.SplitResult:
     parts = urllib.parse.urlsplit(url)
-    if parts.scheme not in ("http", "https") or not parts.hostname:
-        raise ValueError(f"{url!r} is not a URL such as https://host:7400")
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.query or parts.fragment or "@" in parts.netloc:
+        raise ValueError(f"{url!r} is not a URL such as https://host:7400 or https://gateway/recant")
     if parts.scheme == "http" and not _is_loopback(parts.hostname):
         raise ValueError(f"{url} would get the token in the clear; beyond loopback, nodes serve https")
-    return parts
+    return parts._replace(path=urllib.parse.quote(parts.path.rstrip("/"), safe="/%:@!$&'()*+,;="))
 
 
 def _is_loopback(host: str) -> bool:
@@ -389,7 +424,7 @@ class _Routes:
     """Which of a client's URLs leads each key's shard. Old routes cost only a hop, as any node passes a call on."""
 
     def __init__(self, reply: dict, urls: list[urllib.parse.SplitResult]):
-        given = {f"{url.scheme}://{url.netloc}".lower(): node for node, url in enumerate(urls)}
+        given = {url.geturl().lower(): node for node, url in enumerate(urls)}
         self._shards, self._partitions = reply["shards"], tuple(reply.get("partitions", ()))
         groups = sorted(reply["groups"], key=lambda group: group["first_shard"])
         self._firsts = [group["first_shard"] for group in groups]
@@ -535,7 +570,7 @@ class Client:
 
     def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
         """Return records from one snapshot, in order, absent ones included: whole, with only some fields, or with no values."""
-        body = {"keys": list(keys), "as_of": as_of}
+        body = {"keys": _listed(keys), "as_of": as_of}
         if fields is not None:  # a node of an earlier release refuses these names
             body["fields"] = _names(fields)
         if not values:
@@ -554,7 +589,16 @@ class Client:
         """Delete a record, with if_version or overwrite. Return the deletion's version."""
         return self._write_one("delete", key, **options)
 
-    def _write_one(self, op: str, key: str, idempotency_key: str | None = None, **body: Any) -> str:
+    def _refuse_inside_run(self) -> None:
+        if (run := _current_run()) and run._client is self:
+            raise Error("invalid", "the client changes nothing inside the function of an edit or a transaction, as that would be applied "
+                                   "each time that the function runs; save through the handle, or after the call has returned")
+
+    def _write_one(self, op: str, key: str, **body: Any) -> str:
+        self._refuse_inside_run()
+        return self._save(op, key, **body)
+
+    def _save(self, op: str, key: str, idempotency_key: str | None = None, **body: Any) -> str:
         if len(key) > _MOST_PATH_BYTES:
             raise Error("too_large", f"a key of {len(key)} characters is far too long")
         [reply] = self._write([{**body, "op": op, "key": key, "idempotency_key": idempotency_key}])
@@ -566,6 +610,7 @@ class Client:
 
     def write(self, writes: Iterable[dict]) -> list[str | Error]:
         """Apply up to 10,000 items of POST /v1/write, each on its own. Return each one's version or Error."""
+        self._refuse_inside_run()
         items = list(writes)
         try:
             rows = self._write(items)
@@ -666,7 +711,11 @@ class Client:
         If a save finds that its record has changed, function is called again from the start, and edits take
         turns at that record for a while. Saves are not atomic together, so once one has been applied, any
         exception becomes a PartlyApplied.
+
+        function must do its work before it returns, so it cannot be async or a generator. Inside it, this
+        client's own writes are "invalid", and so is any client's edit or transact.
         """
+        _refuse_nested_run()
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         lost_on = turn_first_at = None
         while True:
@@ -674,7 +723,7 @@ class Client:
             if turn_first_at is not None:
                 editor._await_turns([turn_first_at])
             try:
-                return function(editor)
+                return editor._call(function, editor)
             except Exception as error:
                 turn_s = max(turn_s, 2 * (time.monotonic() - editor._began))
                 code = error.code if isinstance(error, Error) else None
@@ -695,6 +744,7 @@ class Client:
 
     def commit(self, writes: Iterable[dict], **options: Any) -> dict:
         """Apply items of POST /v1/write together or not at all. The options and the reply are those of POST /v1/transact."""
+        self._refuse_inside_run()
         body = {**options, "writes": list(writes), "idempotency_key": options.get("idempotency_key") or uuid.uuid4().hex}
         _refuse_parts(body["writes"])
         return self._send("POST", "/v1/transact", body, {}, changes=bool(body["writes"]))
@@ -703,8 +753,9 @@ class Client:
         """Call function with a Transaction, apply all that it saved or nothing, and return what it did.
 
         Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
-        is called again, even if it raised an exception.
+        is called again, even if it raised an exception. It has the same limits as an edit's.
         """
+        _refuse_nested_run()
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         losses: Counter[str] = Counter()
         turns_first: list[str] = []
@@ -765,13 +816,12 @@ class Client:
              idempotency_key: str | None = None, changes: bool | None = None) -> dict:
         """Make any call of the API, with retries. Unless changes says otherwise, all but GET may have an effect."""
         changes = method != "GET" if changes is None else changes
+        if changes:
+            self._refuse_inside_run()
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         headers = {"Idempotency-Key": key.encode()} if changes else {}
-        if parameters := {name: value for name, value in (query or {}).items() if value is not None}:
-            for name, value in parameters.items():
-                if not urllib.parse.urlencode({name: value}, doseq=True):  # it would vanish, and so match everything
-                    raise Error("invalid", f"{name} is empty; leave it out if it should not apply")
-            path += "?" + urllib.parse.urlencode(parameters, doseq=True)
+        if parameters := _query_string(query or {}):
+            path += "?" + parameters
         return self._send(method, path, body, headers, changes=changes)
 
     def _leader(self, key: str | None) -> int | None:
@@ -859,7 +909,7 @@ class Client:
             headers["Recant-After"] = after
         try:
             connection.sock.settimeout(timeout)
-            connection.request(method, path, body, headers)
+            connection.request(method, self._urls[node].path + path, body, headers)
             response = connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -1063,12 +1113,33 @@ class Editor:
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
         self._unknown: list[str] = []  # the keys of saves that may have been applied
+        self._ended = False
+
+    def _call(self, function: Callable[[Any], T], handle: Editor | Transaction) -> T:
+        """Call the run's function. The handle ends with it, as nothing would check later work or run it again."""
+        outer = _RUN.set(self)
+        try:
+            result = function(handle)
+        finally:
+            self._ended = True
+            _RUN.reset(outer)
+        if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+            if inspect.iscoroutine(result):
+                result.close()  # or Python warns that it was never awaited
+            raise TypeError(f"the function returned a {type(result).__name__}, whose work would be done outside the run; give a plain "
+                            "function, return a list in place of a generator, and from async code use asyncio.to_thread(client.edit, function)")
+        return result
+
+    def _refuse_if_ended(self) -> None:
+        if self._ended:
+            raise Error("invalid", "the function has returned, so its handle can no longer read or save")
 
     def get(self, key: str, *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Record:
         """Do as Client.get does. Finding a record deleted counts as reading the deletion.
 
         Any read with as_of is declared too, but to replace a record the edit must also read its present version.
         """
+        self._refuse_if_ended()
         present = not as_of or as_of in self._view.moments
         try:
             record = self._client.get(key, as_of=as_of, fields=fields) if as_of or not self._reads_in_turn(key) else self._take_turn(key, _names(fields))
@@ -1081,6 +1152,7 @@ class Editor:
 
     def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
         """Do as Client.read does."""
+        self._refuse_if_ended()
         snapshot = self._client.read(keys, as_of=as_of, fields=fields, values=values)
         if not as_of:
             self._view.moments.add(snapshot.as_of)
@@ -1113,9 +1185,11 @@ class Editor:
             scan.update(prefix=prefix, after=after or None, through=end or None, as_of=page.as_of)
 
         for page in self._client._pages(self._client.scan_page, prefix, after=after, through=through, as_of=as_of, fields=fields):
+            self._refuse_if_ended()
             if not as_of:
                 self._view.moments.add(page.as_of)
             for row in page:
+                self._refuse_if_ended()
                 record = show(row, page.as_of)
                 reach(page, row.key)
                 if record:
@@ -1125,10 +1199,14 @@ class Editor:
 
     def _query(self, show: _Show, index: str, **options: Any) -> Iterator[Record]:
         for page in self._client._pages(self._client.query_page, index, **options):
+            self._refuse_if_ended()
             if not options.get("as_of"):
                 self._view.moments.add(page.as_of)
             self._view.read_sets.append(page.read_set)
-            yield from filter(None, (show(row, page.as_of) for row in page))
+            for row in page:
+                self._refuse_if_ended()
+                if record := show(row, page.as_of):
+                    yield record
 
     def _showing(self, as_of: str | None, fields: list[str] | None, holds: Callable[[Record], bool]) -> _Show:
         def show(row: Record, moment: str) -> Record | None:
@@ -1187,6 +1265,7 @@ class Editor:
                 self._take_turn(key)
 
     def _save(self, op: str, key: str, **content: Any) -> str:
+        self._refuse_if_ended()
         view = self._view
         state = view.state(key)
         known, base = not state.assumed, state.version
@@ -1202,7 +1281,7 @@ class Editor:
         more = {name: items for name, items in (("scans", view.scans), ("read_sets", view.read_sets)) if items}
         self._await_turns(filter(self._needs_turn, [key]))  # only a get takes one
         try:
-            version = self._client._write_one(op, key, if_version=base, reads=reads, **more, **self._labels, **content)
+            version = self._client._save(op, key, if_version=base, reads=reads, **more, **self._labels, **content)
         except Error as error:
             if error.code == "outcome_unknown":
                 self._unknown.append(key)
@@ -1229,7 +1308,7 @@ class Transaction:
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}
         self._peeks: list[Record] = []  # checked only if the run saves their keys
-        self._view, self._ended = self._reader._view, False
+        self._view = self._reader._view
         self._outrun: str | None = None
         #: Once it has committed: its ID, and the version of each key that it saved.
         self.txn: str | None = None
@@ -1251,7 +1330,8 @@ class Transaction:
 
     def read(self, keys: Iterable[str]) -> list[Record]:
         """Return records in order, absent ones included. One that the run has saved has that value, and still the version that was read."""
-        keys = list(keys)
+        self._reader._refuse_if_ended()
+        keys = _listed(keys)
         if unseen := [key for key in keys if key not in self._seen and key not in self._saved]:
             self._seen.update((record.key, record) for record in self._reader.read(unseen))
         return [copy.deepcopy(self._saved.get(key) or self._seen[key]) for key in keys]
@@ -1261,6 +1341,7 @@ class Transaction:
 
         Without as_of, it is a get if the run has read or saved the record, and is checked after all if the run goes on to save it.
         """
+        self._reader._refuse_if_ended()
         if not as_of and (key in self._seen or key in self._saved):
             return self.get(key)
         peeks = [] if as_of else self._peeks
@@ -1361,8 +1442,7 @@ class Transaction:
                 raise Error("exists", f"{key!r} exists, and the transaction put it without reading it")
 
     def _save(self, key: str, value: Any, write: dict) -> None:
-        if self._ended:
-            raise Error("invalid", f"the transaction's function has returned, so {key!r} would not be saved")
+        self._reader._refuse_if_ended()
         for peek in self._peeks:
             if peek.key == key:
                 self._view.note_state(peek)
@@ -1380,7 +1460,7 @@ class Transaction:
 
     def _run(self, function: Callable[[Transaction], T]) -> T:
         try:
-            result = function(self)
+            result = self._reader._call(function, self)
         except Exception:  # it may have failed on records that never stood together
             self._finish({})
             raise
@@ -1388,7 +1468,6 @@ class Transaction:
         return result
 
     def _finish(self, writes: dict[str, dict]) -> None:
-        self._ended = True
         for self._outrun in filter(self._view.has_two_states, self._view.keys):
             raise _changed(self._outrun, "between two of the function's reads")
         if writes:

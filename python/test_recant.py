@@ -1,6 +1,7 @@
 """These tests need a cluster. `go test ./python` starts one and runs them."""
 
 import contextlib
+import contextvars
 import http.server
 import itertools
 import json
@@ -25,6 +26,12 @@ import recant
 
 def connect(kind=recant.Client, **options):
     return kind(os.environ["RECANT_ADDR"], os.environ["RECANT_TOKEN"], **{"retry_for": 60, **options})
+
+
+def meanwhile(function: Callable[..., Any], *args: Any, **options: Any) -> Any:
+    """Do what somebody else would while an edit's or a transaction's function runs."""
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(contextvars.Context().run, function, *args, **options).result()
 
 
 class Forgetful(recant.Client):
@@ -206,9 +213,9 @@ class Calm(WithClient):
             self.assert_fails("invalid", edit.patch, "base/a", {})
             runs.append({record.key: record.value for record in edit.scan("base/")})
             if len(runs) == 1:
-                self.client.put("base/b", {"n": 2})
+                meanwhile(self.client.put, "base/b", {"n": 2})
             if len(runs) == 2:
-                self.client.put("base/b", {"n": 3}, overwrite=True)
+                meanwhile(self.client.put, "base/b", {"n": 3}, overwrite=True)
             edit.put("base/b", {"n": sum(value["n"] for value in runs[-1].values())})
 
         self.client.edit(add)
@@ -222,10 +229,10 @@ class Calm(WithClient):
             def change(edit):
                 runs.append(reads[read](edit, key))
                 if len(runs) == 1:
-                    self.client.put(key, {})
+                    meanwhile(self.client.put, key, {})
                 edit.read([key])
                 if len(runs) == 1 and save == "put after a deletion":
-                    self.client.delete(key, overwrite=True)
+                    meanwhile(self.client.delete, key, overwrite=True)
                 getattr(edit, save.split()[0])(key, {"n": 1})
 
             with self.subTest(key):
@@ -510,7 +517,7 @@ class Calm(WithClient):
         def outrun(edit):
             edit.get("race/b")
             edit.put("race/a", 1)
-            self.client.put("race/b", 1, overwrite=True)
+            meanwhile(self.client.put, "race/b", 1, overwrite=True)
             edit.put("race/b", 2)
 
         with self.assertRaises(recant.PartlyApplied) as caught:
@@ -690,7 +697,7 @@ class Transactions(unittest.TestCase):
             transaction.peek("bank-rate")
             seen.append(transaction.read(["bank/{2}/limit"])[0].value)
             if len(seen) == 1:
-                self.client.put("bank/{2}/limit", 7)
+                meanwhile(self.client.put, "bank/{2}/limit", 7)
             transaction.put("bank/{2}/copy", seen[-1])
             return transaction
 

@@ -1,5 +1,8 @@
 """What the model in client/model_test.go leaves out of edits and transactions. `go test ./python` runs these on a cluster."""
 
+import asyncio
+import enum
+import os
 import threading
 import time
 import unittest
@@ -8,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import recant
-from test_recant import connect
+from test_recant import connect, meanwhile, proxy
 
 
 class Runs(unittest.TestCase):
@@ -25,7 +28,7 @@ class Runs(unittest.TestCase):
             number = tx.get("next/{1}/counter").value + 1
             if not raced:
                 raced.append(True)
-                self.client.transact(invoice)
+                meanwhile(self.client.transact, invoice)
             tx.put(f"next/{{1}}/{number}", {})  # the node names the first condition that fails
             tx.put("next/{1}/counter", number)
             return number
@@ -74,6 +77,78 @@ class Runs(unittest.TestCase):
 
     def test_a_save_after_the_function_has_returned_is_refused(self) -> None:
         self.assertRaisesRegex(recant.Error, "^invalid", self.client.transact(lambda tx: tx).put, "late", 1)
+
+    def test_a_function_changes_nothing_past_its_handle(self) -> None:
+        client, fee = self.client, {"op": "put", "key": "nested/fee", "value": 1, "overwrite": True}
+        with connect() as other:
+            changes = [lambda: client.put("nested/fee", 1, overwrite=True), lambda: client.write([fee]), lambda: client.commit([fee]),
+                       lambda: client.call("POST", "/v1/write", {"writes": [fee]}),
+                       *(lambda inner=inner: inner(lambda handle: handle.put("nested/fee", 1))
+                         for inner in (client.edit, client.transact, other.edit, other.transact))]
+            for run in client.edit, client.transact:
+                for change in changes:
+                    self.assertRaisesRegex(recant.Error, "^invalid: .* each time", run, lambda _: change())
+            self.assertFalse(client.read("nested/fee")[0].exists)
+            client.transact(lambda _: other.put("nested/log", 1))
+
+    def test_a_task_that_outlives_a_function_may_write(self) -> None:
+        async def later() -> str:
+            return self.client.put("outlives", 1)
+
+        async def handler() -> str:
+            [task] = self.client.transact(lambda _: [asyncio.ensure_future(later())])
+            return await task
+
+        self.assertEqual(asyncio.run(handler()), self.client.get("outlives").version)
+
+    def test_a_function_that_leaves_its_work_for_later_is_refused(self) -> None:
+        async def coroutine(handle: recant.Editor) -> None:
+            handle.put("deferred", 1)
+
+        def generator(handle: recant.Editor) -> object:
+            yield handle.put("deferred", 1)
+
+        async def async_generator(handle: recant.Editor) -> object:
+            yield handle.put("deferred", 1)
+
+        for run in self.client.edit, self.client.transact:
+            for function in coroutine, generator, async_generator, lambda handle: coroutine(handle), lambda handle: handle.scan("deferred"):
+                self.assertRaisesRegex(TypeError, "outside the run", run, function)
+
+    def test_a_handle_ends_with_its_function(self) -> None:
+        self.client.write({"op": "put", "key": f"ended/{i}", "value": 1} for i in range(2))
+        for run in self.client.edit, self.client.transact:
+            handle, begun, _ = run(lambda handle: (handle, rows := handle.scan("ended/"), next(rows)))
+            for use in (lambda: handle.put("ended/new", 1), lambda: handle.get("ended/0"), lambda: handle.read(["ended/0"]),
+                        lambda: list(handle.scan("ended/none")), lambda: next(begun)):
+                self.assertRaisesRegex(recant.Error, "^invalid: the function has returned", use)
+
+    def test_a_string_is_one_key(self) -> None:
+        self.client.put("single", 1)
+        for records in self.client.read("single"), *(run(lambda handle: handle.read("single")) for run in (self.client.edit, self.client.transact)):
+            self.assertEqual([(record.key, record.value) for record in records], [("single", 1)])
+
+    def test_an_enum_stands_for_its_value_or_is_refused(self) -> None:
+        name = enum.Enum("Name", {"KEY": "enum/1", "PREFIX": "enum/", "FIELD": "premium"}, type=str)
+        plain = enum.Enum("Plain", {"PREFIX": "enum/", "FIELD": "premium"})
+        rate = enum.Enum("Rate", {"LOW": "0.5"}, type=Decimal)
+        self.client.put(name.KEY, {name.FIELD: rate.LOW, "plan": "gold"})
+        for fields in [name.FIELD], name.FIELD:
+            for record in (self.client.get(name.KEY, fields=fields), next(self.client.scan(name.PREFIX, fields=fields)),
+                           self.client.edit(lambda edit: edit.get(name.KEY, fields=fields))):
+                self.assertEqual(record.value, {"premium": Decimal("0.5")})
+        self.assertRaises(TypeError, self.client.get, name.KEY, fields=[plain.FIELD])
+        self.assertRaises(TypeError, self.client.scan_page, plain.PREFIX)
+
+    def test_the_path_of_a_url_is_used(self) -> None:
+        paths = []
+        with proxy(lambda forward: forward(), lambda path: paths.append(path) or path.removeprefix("/a%20b/recant")) as url:
+            for base in "/a b/recant", "/a%20b/recant/":
+                with recant.Client(url + base, os.environ["RECANT_TOKEN"]) as client:
+                    self.assertEqual(client.put("gateway", 1, overwrite=True), client.get("gateway").version)
+            for unusable in url + "?tenant=1", url + "/#/records", url.replace("//", "//ann:secret@"):
+                self.assertRaises(ValueError, recant.Client, unusable, "token")
+        self.assertEqual(set(paths), {"/a%20b/recant/v1/write", "/a%20b/recant/v1/records/gateway"})
 
     def test_a_copy_of_a_part_cannot_be_put_back(self) -> None:
         version = self.client.put("part", {"a": 1, "b": 2})

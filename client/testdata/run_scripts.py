@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import recant
 
 recant._PAGE_ROWS = 2
-client = recant.Client(os.environ["RECANT_ADDR"], os.environ["RECANT_TOKEN"], retry_for=60)
+client, rival = (recant.Client(os.environ["RECANT_ADDR"], os.environ["RECANT_TOKEN"], retry_for=60) for _ in range(2))
 
 
 class Script:
@@ -44,9 +44,9 @@ class Script:
     def do(self, handle: recant.Editor | recant.Transaction, kind: str, number: int, value: int) -> None:
         key, document = f"{self.prefix}{number}", {"n": value, "in": {"group": 2 * self.id + value % 2}}
         if kind == "rival" and value:
-            client.put(key, document, overwrite=True)
+            rival.put(key, document, overwrite=True)
         elif kind == "rival":
-            client.delete(key, overwrite=True)
+            rival.delete(key, overwrite=True)
         elif kind in ("get", "peek"):
             self.shown.append((number, getattr(handle, kind, handle.get)(key).value["n"]))
         elif kind in ("scan", "query"):

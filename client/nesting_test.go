@@ -1,0 +1,134 @@
+package client_test
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// meanwhile does what somebody else would while a function runs.
+func meanwhile(rival func()) {
+	var done sync.WaitGroup
+	done.Go(rival)
+	done.Wait()
+}
+
+// runners each run a function that has read a key, and then save that key.
+var runners = map[string]func(ctx context.Context, c *client.Client, key string, fn func() error) error{
+	"an edit": func(ctx context.Context, c *client.Client, key string, fn func() error) error {
+		return c.Edit(ctx, func(e *client.Editor) error {
+			_, err := e.Get(key)
+			if err = cmp.Or(err, fn()); err != nil {
+				return err
+			}
+			_, err = e.Put(key, []byte("1"))
+			return err
+		})
+	},
+	"a transaction": func(ctx context.Context, c *client.Client, key string, fn func() error) error {
+		_, err := c.Transact(ctx, func(tx *client.Tx) error {
+			_, err := tx.Get(key)
+			return cmp.Or(err, fn(), tx.Put(key, []byte("1")))
+		})
+		return err
+	},
+	"an update": func(ctx context.Context, c *client.Client, key string, fn func() error) error {
+		_, err := c.Update(ctx, client.Write{Key: key}, func([]byte) ([]byte, error) { return []byte("1"), fn() })
+		return err
+	},
+}
+
+func deep(frames int, fn func() error) error {
+	if frames == 0 {
+		return fn()
+	}
+	return deep(frames-1, fn)
+}
+
+func TestAFunctionChangesNothingPastItsHandle(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := nodetest.Start(t, 1), t.Context()
+	c, other, fee := nodes.Dial(), nodes.Dial(), overwrite("fee", "1")
+	mustPut(t, c, "account", "0")
+	mustPut(t, c, "fee", "0")
+	fee.Op = client.OpPut
+	changes := map[string]func() error{
+		"a put":    func() error { _, err := c.Put(ctx, fee); return err },
+		"a batch":  func() error { return c.Write(ctx, []client.Write{fee})[0].Err },
+		"a commit": func() error { _, err := c.Commit(ctx, client.Transaction{Writes: []client.Write{fee}}); return err },
+		"the service's write": func() error {
+			_, err := c.Service().Write(ctx, &recantpb.WriteRequest{Writes: []*recantpb.Write{{Op: fee.Op, Key: fee.Key, Value: fee.Value, Overwrite: true}}})
+			return err
+		},
+	}
+	for name, run := range runners {
+		changes[name] = func() error { return run(ctx, c, "fee", func() error { return nil }) }
+		changes[name+" of another client"] = func() error { return run(ctx, other, "fee", func() error { return nil }) }
+	}
+	for outer, run := range runners {
+		for inner, change := range changes {
+			for _, frames := range []int{0, 60, 200} {
+				if err := run(ctx, c, "account", func() error { return deep(frames, change) }); client.CodeOf(err) != client.CodeInvalid {
+					t.Errorf("%s, %d calls deep in %s, gave %v", inner, frames, outer, err)
+				}
+			}
+		}
+	}
+	if got := len(history(t, c, "account")) + len(history(t, c, "fee")); got != 2 {
+		t.Errorf("there are %d changes", got)
+	}
+}
+
+func TestAFunctionHoldsUpNoOtherGoroutineOrClient(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := nodetest.Start(t, 1), t.Context()
+	c, other := nodes.Dial(), nodes.Dial()
+	mustPut(t, c, "a", "0")
+	mustPut(t, c, "b", "0")
+	for _, run := range runners {
+		wantCode(t, run(ctx, other, "a", func() (err error) {
+			meanwhile(func() { // both clients are now inside a function
+				err = run(ctx, c, "b", func() error { _, err := other.Put(ctx, overwrite("log", "1")); return err })
+			})
+			return err
+		}), 0)
+		func() {
+			defer func() { _ = recover() }()
+			_ = run(ctx, c, "a", func() error { panic("its own") })
+		}()
+		_, err := c.Put(ctx, overwrite("after", "1"))
+		wantCode(t, err, 0)
+	}
+}
+
+func TestAHandleEndsWithItsFunction(t *testing.T) {
+	t.Parallel()
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	mustPut(t, c, "a", "0")
+	var e *client.Editor
+	var tx *client.Tx
+	wantCode(t, c.Edit(ctx, func(kept *client.Editor) error { e = kept; return nil }), 0)
+	_, err := c.Transact(ctx, func(kept *client.Tx) error { tx = kept; return nil })
+	wantCode(t, err, 0)
+	failure := func(_ any, err error) error { return err }
+	firstOf := func(rows iter.Seq2[client.Record, error]) error {
+		for _, err := range rows {
+			return err
+		}
+		return nil
+	}
+	for i, err := range []error{
+		failure(e.Put("late", []byte("1"))), failure(e.Get("a")), failure(e.Read([]string{"a"}, 0)), firstOf(e.Scan(client.ScanQuery{})),
+		tx.Put("late", []byte("1")), failure(tx.Get("a")), failure(tx.Peek("a")), firstOf(tx.Scan(client.ScanQuery{})),
+	} {
+		if client.CodeOf(err) != client.CodeInvalid {
+			t.Errorf("call %d gave %v", i, err)
+		}
+	}
+}

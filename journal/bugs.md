@@ -199,6 +199,9 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Python's read took a string for a list of one-letter keys](bugs/python-read-splits-one-key.md).
 - [A field that was named by an Enum's member came back empty](bugs/python-enum-field-reads-nothing.md).
 - [The Python client dropped the path of its URL](bugs/python-drops-url-path.md).
+- [A spreadsheet's formula replaced a record with 0](bugs/formula-zero-replaces-record.md).
+- [In a value column, the amount 1.250 was stored as 1.25](bugs/value-column-misreads-grouped-amount.md).
+- [A key template could not make a partition's key](bugs/key-template-cannot-make-partition.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).
 - [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).

@@ -49,7 +49,7 @@ matches is left alone, so after an interruption, run the same command again.`,
   recant rollback start --run load-2027-03 --reason "wrong file"`,
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&form.Key, "key", "", "build each key from a `template` such as 'policy/{id}'")
+	flags.StringVar(&form.Key, "key", "", "build each key from a `template` such as 'policy/{id}'; {{ and }} make a partition's braces")
 	form.Types = typesFlag(flags)
 	flags.BoolVar(&form.Skipping, "skip-bad-rows", false, "write the rows that pass even if others fail")
 	flags.IntVar(&form.HeaderLine, "header-line", 0, "the `line` of a CSV's header (default the first with the key's columns)")
@@ -83,6 +83,13 @@ matches is left alone, so after an interruption, run the same command again.`,
 		form.Note, form.Defaults.Actor = run.note, a.target.actor
 		form.Stored = func(prefix string) iter.Seq2[client.Record, error] {
 			return c.Scan(ctx, client.ScanQuery{Prefix: prefix})
+		}
+		if form.Key != "" {
+			routes, err := c.Service().Routes(ctx, &recantpb.RoutesRequest{})
+			if err != nil {
+				return err
+			}
+			form.Partitions = routes.Partitions
 		}
 		how.Checked = run.countChecked
 		file := intake.NewFile(run, form)

@@ -8,17 +8,19 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/tools/intake"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // resolveOptions holds the flags of `conflicts resolve`: those for one key, and those for a job.
 type resolveOptions struct {
-	one                 recantpb.ResolveRequest
-	value               string
-	bulk                recantpb.CreateResolutionRequest
-	all                 bool
-	noWait              *bool
-	file, encoding, run string
+	one       recantpb.ResolveRequest
+	value     string
+	bulk      recantpb.CreateResolutionRequest
+	all       bool
+	noWait    *bool
+	file, run string
+	form      intake.Options
 }
 
 func (a *app) resolveCommand() *cobra.Command {
@@ -43,9 +45,10 @@ also names the actors and fields that it would erase, and counts the records tha
 
 --from-file sets many keys, each to its own value. Give JSON Lines or CSV with key, value and
 if_version, or add a "value" to the rows of "conflicts list --values". Rows with none stay open. A key
-that has changed since its version is reported and left open. It is safe to run again.`,
+that has changed since its version is reported and left open. It is safe to run again. With --dry-run,
+it prints what each row would change.`,
 		Example: `  recant conflicts resolve ID policy/2 --action merge --if-version 18f9c2a4d1e07b35
-  recant conflicts resolve ID --from-file fixed.csv --run repair-1
+  recant conflicts resolve ID --from-file fixed.csv --run repair-1 --dry-run
   recant conflicts resolve ID --action merge --mergeable --dry-run
   recant conflicts resolve ID --action merge --actor billing --match only --dry-run
   recant conflicts resolve ID --action keep --all --as-of 18f9c2a4d1e07b35 --reason "checked by hand"`,
@@ -63,10 +66,12 @@ that has changed since its version is reported and left open. It is safe to run 
 	reasonFlag(flags, &o.one.Reason)
 	o.bulk.Filter, o.noWait = conflictFilterFlags(cmd), noWaitFlag(cmd)
 	flags.BoolVar(&o.all, "all", false, "every open conflict, with no filter")
-	flags.BoolVar(&o.bulk.DryRun, "dry-run", false, "count what a job would do, and change no record")
+	flags.BoolVar(&o.bulk.DryRun, "dry-run", false, "show what a job or a file would do, and change no record")
 	boundFlag(flags, &o.bulk.AsOf, "as-of", "the `time` or version at which you reviewed the conflicts")
 	flags.StringVar(&o.file, "from-file", "", "set the keys in this `file` to its values; - is standard input")
-	flags.StringVar(&o.encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
+	flags.StringVar(&o.form.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8)")
+	o.form.Types = typesFlag(flags)
+	flags.BoolVar(&o.form.DecimalComma, "decimal-comma", false, "with --type value=number, read the file's numbers such as 1.234,5")
 	flags.StringVar(&o.run, "run", "", "a `name` for the file's changes, so that they can be undone alone")
 	return a.changing(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if args[0] == lastID {
@@ -74,8 +79,8 @@ that has changed since its version is reported and left open. It is safe to run 
 		}
 		if flags.Changed("from-file") {
 			return a.resolveFile(ctx, c, o, args)
-		} else if o.encoding != "" || o.run != "" {
-			return recantpb.Invalidf("--encoding and --run are for --from-file")
+		} else if o.form.Encoding != "" || len(o.form.Types) > 0 || o.form.DecimalComma || o.run != "" {
+			return recantpb.Invalidf("--encoding, --type, --decimal-comma and --run are for --from-file")
 		}
 		if len(args) == 2 {
 			return a.resolveOne(ctx, c, o, args[0], args[1])

@@ -34,6 +34,8 @@ func (o *Outcome) overwrites() bool { return o.Write.Overwrite && o.Item == nil 
 // replacesSource reports whether the row's condition is the version that a scan printed it from.
 func (o *Outcome) replacesSource() bool { return o.Source != 0 && o.Write.IfVersion == o.Source }
 
+func (o *Outcome) replacesWithBare() bool { return o.Bare && !o.createsOnly() }
+
 // settle takes a leader's answer, or the one that it would give.
 func (o *Outcome) settle(err error) {
 	o.Err = err
@@ -55,12 +57,15 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	}
 	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
 	looked := pick(batch, func(row *Outcome) bool {
-		return row.pending() && (row.Source != 0 || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))
+		return row.pending() && (row.Source != 0 || row.replacesWithBare() || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))
 	})
 	var deleted []*Outcome
 	for row := range withRecords(looked, func(rows []*Outcome) { look(ctx, c, rows) }) {
 		if row.pending() {
 			row.declareSource()
+		}
+		if row.pending() && row.replacesWithBare() {
+			row.Err = row.CheckReplaces(row.found.Value)
 		}
 		switch {
 		case !row.pending() || o.Replay:

@@ -2,13 +2,11 @@ package importer_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/internal/tools/importer"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
@@ -90,10 +88,17 @@ func TestALargeSetThatPassesTheCheckIsNotRefusedHalfway(t *testing.T) {
 	}
 	fmt.Fprintf(&set, `{"op":"put","key":"p","value":{"a":2},"if_version":"%s","together":"t"}
 {"op":"put","key":"last","value":1,"read_sets":[%q],"together":"t"}`, version, client.ReadSetOf(part))
-	got, _ := load(t, c, set.String(), intake.Options{}, importer.Options{})
-	var broken error
-	if strings.Contains(got, "written") && strings.Contains(got, "invalid") {
-		broken = errors.New("the set passed the check, and was written in part")
+	wantLoad(t, c, set.String(), intake.Options{}, importer.Options{}, strings.Repeat(" written", 1203)[1:])
+}
+
+func TestATablesBareValueDoesNotReplaceAnObject(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	change(t, c, client.OpPut, "a", `{"premium":100}`)
+	change(t, c, client.OpPut, "b", "7")
+	form := intake.Options{Skipping: true, Defaults: client.Write{Overwrite: true}}
+	for _, how := range []importer.Options{{DryRun: true}, {}, {Replay: true, Recreate: true}} {
+		wantLoad(t, c, "key,value\na,0\nb,0\n", form, how, "invalid written")
 	}
-	knownbug.Shows(t, "large-set-passes-check-and-is-divided", broken)
+	wantValueOfA(t, c, `{"premium":100}`)
+	wantLoad(t, c, `{"op":"put","key":"a","value":0,"overwrite":true}`, form, importer.Options{}, "written")
 }

@@ -28,7 +28,7 @@ func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outc
 			row.Err = recantpb.Errorf(client.CodeOf(set[i].Err), "%.100q can only be written together with %.100q, on line %d, which failed", row.Write.Key, set[i].Write.Key, set[i].Line)
 		}
 	} else if !o.DryRun && len(rows) > 0 {
-		written, err := commit(ctx, c, rows)
+		written, err := commit(ctx, c, rows, len(rows) < len(set))
 		if written > 0 && err != nil {
 			err = recantpb.Errorf(client.CodeOf(err), "the set %.100q is now divided: it was too large for one transaction, and %d of its rows were written before this: %v",
 				set[0].Together, written, err)
@@ -76,11 +76,17 @@ func (o *Outcome) wroteFound(ctx context.Context, c *client.Client) (bool, error
 }
 
 // commit writes rows in one transaction, or in several if they are too many for that. It stops at the first that fails.
-func commit(ctx context.Context, c *client.Client, rows []*Outcome) (written int, err error) {
+// With part, they are not the whole of their set.
+func commit(ctx context.Context, c *client.Client, rows []*Outcome, part bool) (written int, err error) {
+	// The set has passed checkPuts as a whole. One row's read of some fields must not fail another's put because the whole read is in another part.
+	lacksReads := part && len(rows) > 1 && slices.ContainsFunc(rows, func(row *Outcome) bool { return len(row.Write.ReadSets) > 0 })
 	var t client.Transaction
 	for _, row := range rows {
 		w := row.Write
 		w.IfChanged, w.IfNew = false, row.createsOnly()
+		if lacksReads && w.Op == client.OpPut && w.IfVersion != 0 {
+			w.Reads = append(slices.Clip(w.Reads), client.Ref{Key: w.Key, Version: w.IfVersion}) // a put declares this in any case
+		}
 		t.Writes = append(t.Writes, w)
 	}
 	switch _, err = c.Commit(ctx, t); {
@@ -95,9 +101,9 @@ func commit(ctx context.Context, c *client.Client, rows []*Outcome) (written int
 			row.Write.Reads, row.Lost = append(slices.Clip(row.Write.Reads), client.Ref{Key: row.Write.Key, Version: row.Lost}), 0
 		}
 	}
-	if written, err = commit(ctx, c, rows[:len(rows)/2]); err != nil {
+	if written, err = commit(ctx, c, rows[:len(rows)/2], true); err != nil {
 		return written, err
 	}
-	more, err := commit(ctx, c, rows[written:])
+	more, err := commit(ctx, c, rows[written:], true)
 	return written + more, err
 }

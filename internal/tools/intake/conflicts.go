@@ -88,6 +88,7 @@ func (r *Row) decodeConflict(text []byte, o Options) error {
 	if r.Write.Value = fields["value"]; r.Write.Value == nil {
 		return nil
 	}
+	r.Bare = isBare(r.Write.Value)
 	return r.replaces(version)
 }
 
@@ -112,7 +113,7 @@ func (s *sheet) conflictRecord(r Row, row tableRow) Row {
 	r.Write.Reason = cmp.Or(s.textUnder("reason", row), r.Write.Reason)
 	if text := strings.TrimSpace(row.cells[s.columns[0].index].text); text != "" {
 		if r.Write.Value, r.Err = s.conflictValue(text, row); r.Err == nil {
-			r.Err = r.replaces(row.cells[s.version].text)
+			r.Bare, r.Err = isBare(r.Write.Value), r.replaces(row.cells[s.version].text)
 		}
 	}
 	return r
@@ -142,15 +143,20 @@ func (s *sheet) checkOnlySets(row tableRow) error {
 }
 
 func (s *sheet) conflictValue(text string, row tableRow) ([]byte, error) {
-	switch {
+	switch c := s.columns[0]; {
 	case text == "null":
 		return nil, errNullValue
 	case readable.IsRounded(text):
-		return nil, recantpb.Invalidf("the value %.40q looks like a number that a spreadsheet has rounded; write it out in full", text)
-	}
-	value, err := s.valueOf(row.cells)
-	if err != nil && !cutNote.MatchString(text) {
+		return nil, errRounded(text)
+	case c.kind != typeJSON, cutNote.MatchString(text), jsontext.Value(readable.JSON.FromCell(text)).IsValid():
+	case looksNumeric(text):
+		return nil, recantpb.Invalidf("the value %.40q is not JSON; for amounts, add %s, and --decimal-comma if they have one", text, c.typeFlag(typeNumber))
+	default:
 		return nil, recantpb.Invalidf(`the value %.40q is not JSON; text needs straight double quotes, and true and false are in lower case`, text)
 	}
-	return value, err
+	value, err := s.valueOf(row.cells)
+	if err != nil {
+		return nil, err
+	}
+	return value, s.checkFormula(value, row)
 }

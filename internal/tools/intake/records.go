@@ -29,6 +29,8 @@ type Options struct {
 	// Key builds each key from its row, as "policy/{id}" does, and makes the whole row the value.
 	// Without it, a row has a field called "key".
 	Key string
+	// Partitions are the cluster's. A key that is built under one must have a braced part.
+	Partitions recantpb.Partitions
 	// Types gives a table's columns, by name, a type in place of the one that their cells suggest.
 	Types        map[string]string
 	DecimalComma bool
@@ -58,6 +60,8 @@ type Row struct {
 	Source client.Version
 	// Item is the row as it was given, if that is an item of a batch, which has its own conditions.
 	Item *recantpb.Write
+	// Bare says that the value is no object or array, in a row where that may be a slip. See CheckReplaces.
+	Bare bool
 	// Together names the set of rows, if any, that is to be written whole or not at all.
 	Together string
 	// Lost is the version that such a row was salvaged from, or zero.
@@ -118,6 +122,9 @@ func (f *File) open() (iter.Seq2[Row, error], error) {
 	key, err := parseTemplate(cmp.Or(o.Key, keyColumn))
 	if err != nil {
 		return nil, err
+	}
+	if key.buildsKeys() {
+		key.partitions = o.Partitions
 	}
 	r, err := f.again()
 	if err != nil {

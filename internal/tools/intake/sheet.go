@@ -226,6 +226,7 @@ func (s *sheet) record(row tableRow) Row {
 	if r.Err == nil {
 		r.Write.Key = row.key
 		r.Write.Value, r.Err = s.valueOf(row.cells)
+		r.Bare = isBare(r.Write.Value)
 	}
 	if r.Err == nil && s.version >= 0 {
 		r.copiedFrom(row.cells[s.version].text, s.options)
@@ -241,6 +242,8 @@ func (s *sheet) valueOf(cells []cell) (value []byte, err error) {
 			content = readable.Text
 		} else if cutNote.MatchString(text[max(len(text)-40, 0):]) {
 			return nil, recantpb.Invalidf("the value was cut to fit a spreadsheet's cell; import this record from --format jsonl")
+		} else if err := c.checkWholeCell(text); err != nil {
+			return nil, err
 		}
 		return c.appendValue(nil, content.FromCell(text))
 	}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -19,29 +20,48 @@ type template struct {
 	fields []string
 	// between holds the text before, between and after the fields.
 	between []string
+	// partitions are the prefixes under which a key that it builds must have a braced part.
+	partitions recantpb.Partitions
 }
 
-func fieldTemplate(field string) template { return template{[]string{field}, []string{"", ""}} }
+func fieldTemplate(field string) template {
+	return template{fields: []string{field}, between: []string{"", ""}}
+}
 
-// parseTemplate takes text without braces for the name of a field.
+// templatePart matches a doubled brace, a field, a stray brace, or other text.
+var templatePart = regexp.MustCompile(`\{\{|\}\}|\{[^{}]+\}|[{}]|[^{}]+`)
+
+// parseTemplate takes text without braces for the name of a field. A doubled brace stands for itself.
 func parseTemplate(text string) (t template, err error) {
 	if !strings.ContainsAny(text, "{}") {
 		return fieldTemplate(text), nil
 	}
-	for rest := text; ; {
-		before, after, opened := strings.Cut(rest, "{")
-		field, after, closed := strings.Cut(after, "}")
-		if strings.Contains(before, "}") || opened && (!closed || field == "") {
-			return t, recantpb.Invalidf("the key %.100q is not like policy/{id}", text)
-		}
-		if t.between = append(t.between, before); !opened {
-			return t, nil
-		}
-		if t.fields, rest = append(t.fields, field), after; len(t.fields) > maxFields {
+	errForm := recantpb.Invalidf("the key %.100q is not like policy/{id} or, for a partition, account/{{{customer}}}/{kind}", text)
+	t.between = []string{""}
+	for _, part := range templatePart.FindAllString(text, -1) {
+		switch last := &t.between[len(t.between)-1]; {
+		case part == "{", part == "}":
+			return t, errForm
+		case part == "}}" && strings.Contains(*last, "{"): // it would put the field's name in every key
+			return t, recantpb.Invalidf("the key %.100q has no field between its doubled braces; write {{{customer}}} for a key with {c42}", text)
+		case part == "{{", part == "}}":
+			*last += part[:1]
+		case part[0] != '{':
+			*last += part
+		case len(t.fields) == maxFields:
 			return t, recantpb.Invalidf("a key is built from at most %d fields", maxFields)
+		default:
+			t.fields, t.between = append(t.fields, part[1:len(part)-1]), append(t.between, "")
 		}
 	}
+	if len(t.fields) == 0 {
+		return t, errForm
+	}
+	return t, nil
 }
+
+// buildsKeys reports whether it does more than copy one field.
+func (t template) buildsKeys() bool { return len(t.fields) > 1 || strings.Join(t.between, "") != "" }
 
 // fill returns the key, given the text of each field by its place in t.fields.
 func (t template) fill(field func(i int) (string, error)) (string, error) {
@@ -57,6 +77,10 @@ func (t template) fill(field func(i int) (string, error)) (string, error) {
 		if key += text + t.between[i+1]; len(key) > recantpb.MaxKeyBytes && i+1 < len(t.fields) {
 			return "", recantpb.Invalidf("a key has at most %d bytes, and this has more", recantpb.MaxKeyBytes)
 		}
+	}
+	if t.partitions.Cover(key) && t.partitions.Of(key) == "" {
+		return "", recantpb.Invalidf("%.100q is under a partitioned prefix, but would be in no partition; put doubled braces round its field, "+
+			"as in account/{{{customer}}}/{kind}, or if that is meant, give whole keys in one column", key)
 	}
 	return key, nil
 }

@@ -38,6 +38,8 @@ func (left heldRows) lacks(row intake.Row) bool {
 	return !isLeft
 }
 
+func (s *Settler) mayGoAlone(row intake.Row) bool { return s.Alone && row.Item == nil }
+
 // writeHeld commits each set of linked conflicts as one transaction.
 func (s *Settler) writeHeld(ctx context.Context) error {
 	left := heldRows{}
@@ -67,12 +69,15 @@ func (s *Settler) writeSets(ctx context.Context, rows []intake.Row, left heldRow
 			sets[i], partial[i] = left.take(row, details[i])
 		}
 	}
+	if s.DryRun {
+		return s.foresee(ctx, sets, details, partial)
+	}
 	for i, err := range sideBySide(rows, func(i int, row intake.Row) (err error) {
 		switch w := row.Write; {
 		case sets[i] == nil:
 		case partial[i] == nil:
 			_, err = s.Client.Commit(ctx, client.Transaction{Writes: writesOf(sets[i])})
-		case s.Alone && row.Item == nil:
+		case s.mayGoAlone(row):
 			_, err = s.Client.Resolve(ctx, &recantpb.ResolveRequest{
 				Id: s.Rollback, Key: w.Key, Action: recantpb.ResolveAction_RESOLVE_ACTION_SET, IfVersion: uint64(w.IfVersion), Value: w.Value, Reason: w.Reason, Alone: true,
 			})

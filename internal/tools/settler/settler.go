@@ -45,6 +45,9 @@ type Settler struct {
 	Rollback string
 	// Alone settles a linked conflict by itself, if its set cannot be settled whole.
 	Alone bool
+	// DryRun writes nothing, and counts as resolved the rows that would be. OnForeseen, if set, is told what each would do to its record.
+	DryRun     bool
+	OnForeseen func(row intake.Row, before, after []byte)
 	// OnFailure is told of each row that fails.
 	OnFailure func(intake.Row, error)
 	Tally
@@ -52,6 +55,8 @@ type Settler struct {
 	grant service.Grant
 	// states has each row's key. One with no conflict has no state.
 	states map[string]recantpb.ConflictState
+	// bare has the rows that must be compared with their records before any is written, by key.
+	bare map[string]intake.Row
 	// held are the rows that were refused by themselves, as those of linked conflicts are.
 	held []intake.Row
 }
@@ -64,14 +69,8 @@ func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) (e
 	if err := s.check(rows); err != nil {
 		return err
 	}
-	list := &recantpb.ListConflictsRequest{Id: s.Rollback, Limit: recantpb.MaxPageRows}
-	for c, err := range s.Client.Conflicts(ctx, list) {
-		if err != nil {
-			return err
-		}
-		if _, inFile := s.states[c.Key]; inFile {
-			s.states[c.Key] = c.State
-		}
+	if err := s.checkConflicts(ctx); err != nil {
+		return err
 	}
 	var batch []intake.Row
 	size := 0
@@ -95,10 +94,32 @@ func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) (e
 	return s.writeHeld(ctx)
 }
 
+// checkConflicts finds each row's conflict.
+func (s *Settler) checkConflicts(ctx context.Context) error {
+	list := &recantpb.ListConflictsRequest{Id: s.Rollback, Limit: recantpb.MaxPageRows, Values: len(s.bare) > 0}
+	for c, err := range s.Client.Conflicts(ctx, list) {
+		if err != nil {
+			return err
+		}
+		if _, inFile := s.states[c.Key]; inFile {
+			s.states[c.Key] = c.State
+		}
+		if row, isBare := s.bare[c.Key]; isBare && c.State == recantpb.ConflictState_CONFLICT_STATE_OPEN {
+			if err := row.CheckReplaces(c.Before.GetValue(), c.Current.GetValue()); err != nil {
+				s.fail(row, err)
+			}
+		}
+	}
+	if s.bare = nil; s.Failed > 0 {
+		return ErrRefused
+	}
+	return nil
+}
+
 func isBlank(row intake.Row) bool { return row.Item == nil && row.Write.Value == nil }
 
 func (s *Settler) check(rows iter.Seq2[intake.Row, error]) error {
-	s.states = map[string]recantpb.ConflictState{}
+	s.states, s.bare = map[string]recantpb.ConflictState{}, map[string]intake.Row{}
 	for row, err := range rows {
 		if err != nil {
 			return err
@@ -130,7 +151,9 @@ func (s *Settler) checkRow(row intake.Row) error {
 	case w.IfVersion == 0:
 		return recantpb.Invalidf(`the row needs "if_version"`)
 	}
-	s.states[w.Key] = 0
+	if s.states[w.Key] = 0; row.Bare {
+		s.bare[w.Key] = row
+	}
 	return s.grant.CheckWrite(&recantpb.Write{
 		Resolves: s.Rollback, Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: uint64(w.IfVersion), Overwrite: w.Overwrite, Unconditional: w.Unconditional,
 		Actor: w.Actor, Run: w.Run, Reason: w.Reason, IdempotencyKey: []byte(w.IdempotencyKey),
@@ -191,6 +214,10 @@ func (s *Settler) write(ctx context.Context, rows []intake.Row) (fatal error) {
 		if err := s.checkSettled(ctx, some); err != nil {
 			return err
 		}
+	}
+	if s.DryRun { // only a conflict's detail tells whether it is linked
+		s.held = append(s.held, open...)
+		return nil
 	}
 	for i, result := range s.Client.Write(ctx, writesOf(open)) {
 		if client.CodeOf(result.Err) == client.CodeInvalid {
@@ -253,9 +280,21 @@ func leavesAsIs(w client.Write, current []byte) bool {
 	if w.Op == client.OpDelete || len(current) == 0 {
 		return w.Op == client.OpDelete && len(current) == 0
 	}
-	value, err := jsondoc.Compact(w.Value)
-	if err == nil && w.Op == client.OpPatch {
-		value, err = delta.Apply(nil, current, jsondoc.Patch(nil, current, value))
-	}
+	value, err := valueAfter(w, current)
 	return err == nil && bytes.Equal(value, current)
+}
+
+// valueAfter returns what a write would make of a value.
+func valueAfter(w client.Write, current []byte) ([]byte, error) {
+	if w.Op == client.OpDelete {
+		return nil, nil
+	}
+	value, err := jsondoc.Compact(w.Value)
+	switch {
+	case err != nil || w.Op != client.OpPatch:
+		return value, err
+	case len(current) == 0:
+		return nil, recantpb.Errorf(client.CodeNotFound, "%.100q is deleted, so it cannot be patched", w.Key)
+	}
+	return delta.Apply(nil, current, jsondoc.Patch(nil, current, value))
 }

@@ -148,7 +148,7 @@ type acrossJudge struct {
 func (j *acrossJudge) open(encoded []byte) (h header, _ error) {
 	r := codec.NewReader(encoded)
 	if subject := r.Bytes(); string(subject) != j.subject {
-		j.subject, j.allowed = string(subject), ""
+		j.subject = string(subject)
 	}
 	if h = (header{j.subject, int(r.Uvarint()), int(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint())}); !r.Done() {
 		return h, errors.New("a transaction's header is malformed")

@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -19,10 +20,7 @@ type judge struct {
 	writer   *store.Writer
 	subject  string
 	outcomes *Outcomes
-	// allowed is the last actor found not to be suspended. A batch usually has only one.
-	allowed string
-	// neverSuspended is the last actor found never to have been.
-	neverSuspended string
+	gate     gate.Gate
 	// previous is the version that the call's last write to this group made, or zero if it was rejected.
 	previous uint64
 	// term is the leader's.
@@ -44,12 +42,12 @@ var judges = sync.Pool{New: func() any { return new(judge) }}
 
 func newJudge(w *store.Writer, subject string, outcomes *Outcomes) *judge {
 	j := judges.Get().(*judge)
-	j.writer, j.subject, j.outcomes, j.allowed, j.neverSuspended = w, subject, outcomes, "", ""
+	j.writer, j.subject, j.outcomes, j.gate = w, subject, outcomes, *gate.Of(w)
 	return j
 }
 
 func (j *judge) release() {
-	j.writer, j.outcomes, j.refusal, j.settled = nil, nil, nil, nil
+	j.writer, j.outcomes, j.refusal, j.settled, j.gate = nil, nil, nil, nil, gate.Gate{}
 	judges.Put(j)
 }
 
@@ -76,8 +74,7 @@ func (j *judge) look(write *recantpb.Write) (head hlc.Timestamp, unfit *recantpb
 
 // decide applies or rejects the write that was last looked at.
 func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recantpb.Error) (hlc.Timestamp, *recantpb.Error, error) {
-	actor, via := actorAndVia(j.subject, write)
-	if rejection, err := j.checkSuspension(write.Key, actor, via); rejection != nil || err != nil {
+	if rejection, err := j.admit(write); rejection != nil || err != nil {
 		return 0, rejection, err
 	}
 	if unfit != nil {
@@ -113,38 +110,10 @@ func scansOf(write *recantpb.Write) (scans []change.Scan) {
 	return scans
 }
 
-// checkSuspension lets the records of operators' calls pass, as a suspension stops none of those.
-func (j *judge) checkSuspension(key, actor, via string) (*recantpb.Error, error) {
-	if actor == j.allowed || recantpb.IsSystemKey(key) {
-		return nil, nil
-	}
-	rejection, err := CheckSuspension(j.writer, actor, via)
-	if rejection == nil && err == nil {
-		j.allowed = actor
-	}
-	return rejection, err
-}
-
-// CheckSuspension returns the rejection of a change whose actor or via is suspended, or nil.
-func CheckSuspension(w *store.Writer, actor, via string) (*recantpb.Error, error) {
-	for _, name := range [...]string{actor, via} {
-		if name == "" {
-			continue
-		}
-		row, err := w.Row(store.Suspensions, name)
-		if err != nil {
-			return nil, err
-		}
-		if len(row) > 0 && row[0] == 1 {
-			return Suspended(name), nil
-		}
-	}
-	return nil, nil
-}
-
-// Suspended returns the rejection of a suspended actor's change.
-func Suspended(name string) *recantpb.Error {
-	return recantpb.Errorf(recantpb.Code_CODE_ACTOR_SUSPENDED, "%q is suspended; an operator can lift that with `recant actor resume`", name)
+// admit returns the gate's refusal of a write, or nil.
+func (j *judge) admit(write *recantpb.Write) (*recantpb.Error, error) {
+	actor, via := actorAndVia(j.subject, write)
+	return j.gate.Admit(gate.Proposal{Op: change.Op(write.Op), Key: write.Key, Actor: actor, Via: via})
 }
 
 // weigh returns why a write does not suit its key's head, or else finds its delta. It keeps none of the head's value.
@@ -252,11 +221,11 @@ func (j *judge) append(c *change.Change, write *recantpb.Write) error {
 func (j *judge) appendContent(c *change.Change, write *recantpb.Write) error {
 	switch {
 	case write.Op == recantpb.Op_OP_PATCH:
-		return j.writer.AppendEdit(c, j.delta)
+		return j.gate.AppendEdit(c, j.delta)
 	case write.Op == recantpb.Op_OP_DELETE:
-		return j.writer.Append(c, store.Content{})
+		return j.gate.Append(c, store.Content{})
 	case j.hasDelta:
-		return j.writer.Append(c, store.Content{Value: write.Value, Delta: j.delta})
+		return j.gate.Append(c, store.Content{Value: write.Value, Delta: j.delta})
 	}
-	return j.writer.Append(c, store.Content{Value: write.Value})
+	return j.gate.Append(c, store.Content{Value: write.Value})
 }

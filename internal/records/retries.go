@@ -13,7 +13,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
-	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -142,21 +141,11 @@ func isFirstSinceDate(write *recantpb.Write, head, version hlc.Timestamp) bool {
 // isFirstAttempt reports whether a write can have had no other outcome than it gets now. That is so if its
 // record is still as the write expects, unless a suspension has come and gone.
 func (j *judge) isFirstAttempt(write *recantpb.Write, head hlc.Timestamp) bool {
-	return head == hlc.Timestamp(write.IfVersion) && (head != 0 || write.Op == recantpb.Op_OP_PUT) && !j.wasEverSuspended(write)
+	return head == hlc.Timestamp(write.IfVersion) && (head != 0 || write.Op == recantpb.Op_OP_PUT) && !j.mayHaveBeenRefused(write)
 }
 
-func (j *judge) wasEverSuspended(write *recantpb.Write) bool {
-	actor, via := actorAndVia(j.subject, write)
-	if actor == j.neverSuspended {
-		return false
-	}
-	for _, name := range [...]string{actor, via} {
-		if row, err := j.writer.Row(store.Suspensions, name); row != nil || err != nil {
-			return true
-		}
-	}
-	j.neverSuspended = actor
-	return false
+func (j *judge) mayHaveBeenRefused(write *recantpb.Write) bool {
+	return j.gate.MayHaveRefused(actorAndVia(j.subject, write))
 }
 
 // bodyOf adds the other conditions to a write's digest, as they bear on its rejection.

@@ -132,8 +132,7 @@ func judgeCheck(check *recantpb.Ref, head store.Record) (unfit *recantpb.Error) 
 // refusalOf returns why a transaction that has been weighed cannot be applied, or nil.
 func (j *judge) refusalOf(t *recantpb.TransactRequest, all *weighed) (*recantpb.Error, error) {
 	for _, write := range t.Writes {
-		actor, via := actorAndVia(j.subject, write)
-		if rejection, err := j.checkSuspension(write.Key, actor, via); err != nil {
+		if rejection, err := j.admit(write); err != nil {
 			return nil, err
 		} else if rejection != nil {
 			return rejection.ForKey(write.Key), nil

@@ -29,7 +29,7 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 		digest.Body = bodyOfTransaction(t)
 	}
 	first, head := t.Writes[0], all.members[0].head
-	if !singleUse || !all.asExpected || slices.ContainsFunc(t.Writes, j.wasEverSuspended) {
+	if !singleUse || !all.asExpected || slices.ContainsFunc(t.Writes, j.mayHaveBeenRefused) {
 		earlier, err := j.outcomeAcross(t, leastKey, ids.outcome, digest.Body)
 		if earlier == nil && err == nil {
 			earlier, err = j.earlierOutcome(leastKey, ids.outcome, digest.Body)

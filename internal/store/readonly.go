@@ -3,7 +3,6 @@ package store
 import (
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -29,35 +28,27 @@ func IsAboutNodes(key, actor, via string) bool {
 var ErrReadOnly = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE,
 	"the cluster is read-only since its final backup; use the cluster that was restored from that, or have an operator run `recant backup reopen`")
 
-// SetReadOnly makes Append fail, or work again, in all later fragments.
+// SetReadOnly sets the order, which package gate enforces.
 func (w *Writer) SetReadOnly(on bool) {
 	value := []byte{0}
 	if on {
 		value[0] = 1
 	}
 	w.SetRow(Suspensions, readOnlyRow, value)
+	w.writable = false
 }
 
 func saysReadOnly(row string) bool { return row == "\x01" }
 
-// ReadOnly reports whether Append would fail for that reason.
+// ReadOnly reports whether the group has that order. A fragment looks that up once.
 func (w *Writer) ReadOnly() (bool, error) {
+	if w.writable {
+		return false, nil
+	}
 	row, err := w.Row(Suspensions, readOnlyRow)
-	return saysReadOnly(viewString(row)), err
-}
-
-// checkWritable lets a read-only cluster be reopened, and meanwhile look after its nodes and finish what has committed.
-func (w *Writer) checkWritable(c *change.Change) error {
-	if w.writable && len(w.open.changes) > 0 {
-		return nil
-	}
-	readOnly, err := w.ReadOnly()
+	readOnly := saysReadOnly(viewString(row))
 	w.writable = err == nil && !readOnly
-	committed := c.Txn.Commit != 0 && c.Txn.Commit < w.Upcoming()
-	if w.writable || err != nil || committed || strings.HasPrefix(c.Key, ReadOnlyPrefix) || IsAboutNodes(c.Key, c.Actor, c.Via) {
-		return err
-	}
-	return ErrReadOnly
+	return readOnly, err
 }
 
 // ReadOnly reports whether the group refused changes at the pin's stamp.

@@ -1,6 +1,6 @@
 // Package suspension stops an actor's writes, and lets them go on again. It does the same for all changes, around a final backup.
 //
-// A suspension is a system record. Each group keeps a row that follows it, which package records
+// A suspension is a system record. Each group keeps a row that follows it, which package gate
 // checks under the write lock. The request copies the record to every group, and the leader of the
 // record's group does so too, in case the request fails half way.
 package suspension
@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -160,7 +161,7 @@ func (s *Suspensions) CheckNotSuspended(ctx context.Context, by records.Author) 
 			continue
 		}
 		if suspension, err := parseSuspension(stored); err != nil || suspension.GetSuspended() {
-			return cmp.Or[error](err, records.Suspended(name))
+			return cmp.Or[error](err, gate.Suspended(name))
 		}
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -279,6 +280,6 @@ func putRecord(w *store.Writer, req *pb.PutRequest) (hlc.Timestamp, error) {
 		Key: key, Op: change.Put, Actor: by.GetActor(), Via: by.GetVia(), Reason: req.GetReason(), Request: change.Digest{ID: req.GetCall()},
 	}
 	w.Raise(hlc.Timestamp(by.GetAfter()))
-	err = w.Append(c, content)
+	err = gate.Of(w).Append(c, content)
 	return c.Version, err
 }

@@ -3,14 +3,15 @@ package txn
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/internal/txn/txnpb"
@@ -66,8 +67,15 @@ func (f *fragment) weigh(s *txnpb.Step) (*txnpb.Answer, error) {
 	if busy := keeper.Busy(ticketOf(s.Want), entriesOf(s.Want)); busy != nil {
 		return &txnpb.Answer{Busy: busy}, nil
 	}
-	if readOnly, err := f.writer.ReadOnly(); err != nil || readOnly && slices.ContainsFunc(s.Want.Members, isWrite) {
-		return &txnpb.Answer{Vote: &Vote{Refusal: store.ErrReadOnly}}, err
+	for _, m := range s.Want.Members {
+		if !isWrite(m) {
+			continue
+		}
+		if err := gate.Of(f.writer).CheckOpen(gate.Proposal{Key: m.Key}); errors.Is(err, store.ErrReadOnly) {
+			return &txnpb.Answer{Vote: &Vote{Refusal: store.ErrReadOnly}}, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	return &txnpb.Answer{Vote: vote}, f.judge.Weigh(s.Attempt.Header, s.Want.Members, vote)
 }

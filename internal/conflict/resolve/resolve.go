@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/list"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
@@ -140,7 +141,7 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 			refusal = nil
 			return nil
 		}
-		suspended, err := records.CheckSuspension(w, by.GetActor(), by.GetVia())
+		suspended, err := admitResolves(w, by)
 		if graver := cmp.Or(req.GetRefusal(), suspended); graver != nil {
 			moved = graver
 		}
@@ -297,6 +298,11 @@ func olderReads(d *pb.Draft) []uint64 {
 	return reads[:min(len(reads), recantpb.MaxReads)]
 }
 
+// admitResolves returns the gate's refusal of an author's resolves, or nil.
+func admitResolves(w *store.Writer, by *pb.Author) (*recantpb.Error, error) {
+	return gate.Of(w).Admit(gate.Proposal{Op: change.Resolve, Actor: by.GetActor(), Via: by.GetVia()})
+}
+
 // write appends that change.
 func (r *resolve) write(w *store.Writer, c *change.Change) error {
 	var content store.Content
@@ -306,7 +312,7 @@ func (r *resolve) write(w *store.Writer, c *change.Change) error {
 	if content.Delta = r.GetDelta(); content.Delta == nil && r.GetHasDelta() {
 		content.Delta = delta.Delta{}
 	}
-	err := w.Append(c, content)
+	err := gate.Of(w).Append(c, content)
 	if err == nil && w.Format() >= cluster.Format4 && r.GetReadsOnLine() {
 		table.NoteResolveOnLine(w, c, hlc.Timestamp(r.GetSameAs()))
 	} else if err == nil && w.Format() >= cluster.Format3 {

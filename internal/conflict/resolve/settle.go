@@ -169,7 +169,7 @@ func (w *settler) commitChunk(next string) error {
 func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
 	fenceErr := table.PassFence(sw, w.req.GetJob(), hlc.Timestamp(w.req.GetOrder()))
 	stored, storedErr := readSettled(sw, w.req.GetJob())
-	suspended, err := records.CheckSuspension(sw, w.req.GetAuthor().GetActor(), w.req.GetAuthor().GetVia())
+	suspended, err := admitResolves(sw, w.req.GetAuthor())
 	switch err := cmp.Or(fenceErr, storedErr, err); {
 	case err != nil:
 		return nil, err

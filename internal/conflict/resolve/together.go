@@ -62,7 +62,7 @@ func (j *settlementJudge) Weigh(header []byte, members []*txn.Member, vote *txn.
 	if err := strict.Unmarshal(header, &s); err != nil {
 		return err
 	}
-	refusal, err := records.CheckSuspension(j.w, s.GetAuthor().GetActor(), s.GetAuthor().GetVia())
+	refusal, err := admitResolves(j.w, s.GetAuthor())
 	if s.GetJob() != "" && refusal == nil && err == nil {
 		refusal, err = table.CheckFence(j.w, s.GetJob(), hlc.Timestamp(s.GetOrder()))
 	}

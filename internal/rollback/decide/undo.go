@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
@@ -100,7 +101,10 @@ func (j *undoJudge) Weigh(header []byte, members []*txn.Member, vote *txn.Vote) 
 }
 
 func (j *undoJudge) checkWanted(b *undoBatch) (*recantpb.Error, error) {
-	pass := b.GetOrder().GetPass()
+	pass, by := b.GetOrder().GetPass(), b.GetOrder().GetAuthor()
+	if refusal, err := gate.Of(j.w).Admit(gate.Proposal{Op: change.Revert, Actor: by.GetActor(), Via: by.GetVia()}); refusal != nil || err != nil {
+		return refusal, err
+	}
 	if fenced, err := table.CheckFence(j.w, pass.GetId(), hlc.Timestamp(b.GetOrder().GetOrder())); fenced != nil || err != nil {
 		return fenced, err
 	}
@@ -132,7 +136,7 @@ func (j *undoJudge) Append(header []byte, m *txn.Member, join func(*change.Chang
 	} else if j.w.Upcoming() != c.Txn.Commit {
 		return fmt.Errorf("the revert of %.100q would not have its commit time as its version", m.Key)
 	}
-	if err := j.w.Append(&c, store.Content{}); err != nil {
+	if err := gate.Of(j.w).Append(&c, store.Content{}); err != nil {
 		return err
 	}
 	if b.decisions.Reverted, b.targets = append(b.decisions.Reverted, m.Key), b.targets+key.GetTargets(); key.GetDeletes() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -41,7 +42,7 @@ func (c *calls) handleSupersede(ctx context.Context, r *replica.Replica, req *ro
 		if head, err := w.VersionAt(req.Key, hlc.Max); err != nil || uint64(head) > req.Replaces {
 			return err
 		}
-		return w.Supersede(made, req.Value)
+		return gate.Of(w).Supersede(made, req.Value)
 	})
 	return &rollbackpb.PutResponse{Version: uint64(made.Version)}, err
 }

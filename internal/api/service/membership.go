@@ -96,7 +96,7 @@ func (s *Service) ChangeNode(ctx context.Context, c Caller, req *recantpb.Change
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, []*recantpb.Write{w}, "the request to "+action+" "+req.Node, func() (*recantpb.NodeProgress, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the request to "+action+" "+req.Node, s.deps.Router.Layout().Control, func() (*recantpb.NodeProgress, error) {
 			return s.deps.Membership.ChangeNode(ctx, c.request(), req.Node, req.Action)
 		})
 	})
@@ -124,7 +124,7 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 		// No setting soon mends the shard that would hold the record, so the caller is not kept waiting for that.
 		recording, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		return recorded(recording, s, c, []*recantpb.Write{w}, "the change of settings", func() (*recantpb.Settings, error) {
+		return recorded(recording, s, c, []*recantpb.Write{w}, "the change of settings", s.deps.Router.Layout().Control, func() (*recantpb.Settings, error) {
 			defer time.AfterFunc(2*recordBeforeFor, giveUp)
 			return s.deps.Membership.Configure(ctx, c.request(), req, marker)
 		})
@@ -174,7 +174,7 @@ func (s *Service) Finalize(ctx context.Context, c Caller, req *recantpb.Finalize
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, []*recantpb.Write{w}, "the end of the upgrade", func() (*recantpb.FinalizeResponse, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the end of the upgrade", s.deps.Router.Layout().Control, func() (*recantpb.FinalizeResponse, error) {
 			return &recantpb.FinalizeResponse{Format: uint32(format)}, s.deps.Membership.Finalize(ctx, format, status.LayoutVersion)
 		})
 	})

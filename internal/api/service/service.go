@@ -73,7 +73,8 @@ type Router interface {
 // Service serves the public calls. It is safe for concurrent use.
 type Service struct {
 	// ShareDebts, if it is set before use, passes owed records to other nodes' TakeDebts.
-	ShareDebts func(ctx context.Context, text []byte)
+	// It fails if none took them, and among has a node other than this one.
+	ShareDebts func(ctx context.Context, text []byte, among []cluster.NodeID) error
 
 	deps    Deps
 	metrics *metrics

@@ -21,4 +21,6 @@ const (
 
 	// NamedOpenLists refuses a gRPC request that changes records, unless it names the lists that it leaves open.
 	NamedOpenLists Feature = 5
+	// Odometer is the cluster's running time, which heartbeats and tokens carry.
+	Odometer Feature = 5
 )

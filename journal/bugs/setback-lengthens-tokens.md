@@ -23,8 +23,10 @@ The nodes see the same in both, so any rule is wrong in one of them.
 - **Monotonic clocks** tell the two apart, but only on machines that have run since the token was issued. Nodes would then differ about a token, and a restart would bring it back.
 
 **The fix makes the monotonic clocks one.** The cluster has an odometer of its running time. Each node runs it by its monotonic clock, takes the highest reading from heartbeats, and saves it every minute and as it stops.
-So nodes agree on it, and a restart or an empty disk does not lose it. A token or a join token carries the reading at which it expires. It is void once that is reached and the hybrid clock has been past its date.
-The second condition is for a node that ran alone and then returns with a higher reading.
+So nodes agree on it, and a restart or an empty disk does not lose it. A token or a join token carries the reading at which it expires. It is void once that is reached.
+
+The reading leaps if a node ran while the others were off, they started without it, and it then returns. Tokens that were issued in between expire that much early.
+To prevent it, the first version also required that the hybrid clock had been past the token's date. The simulation showed that an idle cluster's is not, so the token worked again.
 
 A provider's token carries no such reading. It is judged by the provider's own clock too, from the `Date` of the reply that has its keys.
 

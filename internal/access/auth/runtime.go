@@ -14,8 +14,7 @@ func (s *Signer) RunTimeAt(expires time.Time) int64 {
 	return max(int64(run.Seconds()+expires.Sub(s.now()).Seconds())+1, 1)
 }
 
-// HasRunOut reports whether the time has ever been past an expiry, and the cluster has run until the RunTimeAt that.
-// The running time alone will not do, as it leaps when a node returns that ran while the others were off.
-func (s *Signer) HasRunOut(expires time.Time, untilRun int64) bool {
-	return untilRun != 0 && int64(s.RunTime().Seconds()) >= untilRun && !s.Stamp().Before(expires)
+// HasRunOut reports whether the cluster has run until what RunTimeAt gave.
+func (s *Signer) HasRunOut(untilRun int64) bool {
+	return untilRun != 0 && int64(s.RunTime().Seconds()) >= untilRun
 }

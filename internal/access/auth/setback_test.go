@@ -72,8 +72,8 @@ func TestAShortTokenDoesNotLastForAsLongAsTheTimeIsSetBack(t *testing.T) {
 
 func TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack(t *testing.T) {
 	var clock movableClock
-	s, run, highest := NewSigner(testKey(1), "c1", clock.now), time.Hour, clock.now()
-	s.RunTime, s.Stamp = func() time.Duration { return run }, func() time.Time { return highest }
+	s, run := NewSigner(testKey(1), "c1", clock.now), time.Hour
+	s.RunTime = func() time.Duration { return run }
 	issue := func(ttl time.Duration) string {
 		token, _, err := s.Issue(Grant{Subject: "job", Roles: AllRoles, TTL: ttl})
 		if err != nil {
@@ -83,9 +83,7 @@ func TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack(t *testing.T) {
 	}
 	short, long := issue(time.Hour), issue(3*time.Hour)
 	run += 2 * time.Hour
-	wantCode(t, s, "after a leap of the running time alone", short, accepted)
 	clock.skip(4 * time.Hour) // two of them wrongly
-	highest = clock.now()
 	wantCode(t, s, "after its hour", short, unauthenticated)
 	clock.skip(-210 * time.Minute)
 	wantCode(t, s, "after the setback", short, unauthenticated)

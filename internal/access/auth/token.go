@@ -226,7 +226,7 @@ func (s *Signer) Check(claims *Claims) error {
 	if now.Before(claims.notBefore) {
 		return cmp.Or(guessing, unauthenticatedf("the cluster's time has been set far back since the token was issued; get a new one"))
 	}
-	if !now.Before(claims.Expires) || s.HasRunOut(claims.Expires, claims.untilRun) || claims.providerKeys != nil && claims.providerKeys.hasExpired(claims.Expires) {
+	if !now.Before(claims.Expires) || s.HasRunOut(claims.untilRun) || claims.providerKeys != nil && claims.providerKeys.hasExpired(claims.Expires) {
 		return cmp.Or(guessing, unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339)))
 	}
 	if !claims.lastsUntil.IsZero() && !time.Now().Before(claims.lastsUntil) {

@@ -54,7 +54,7 @@ func (s *Service) CheckJoinToken(ctx context.Context, id string) error {
 	if s.deps.Signer.Now().Before(record.NotBefore) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, "the cluster's time has been set far back since the join token was made; make a new one")
 	}
-	if s.deps.Signer.HasRunOut(record.Expires, record.UntilRunS) {
+	if s.deps.Signer.HasRunOut(record.UntilRunS) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, "the join token has expired; make a new one")
 	}
 	if err := s.deps.Signer.Refresh(); err != nil {

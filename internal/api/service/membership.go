@@ -65,7 +65,7 @@ func (s *Service) CreateJoinToken(ctx context.Context, c Caller, req *recantpb.C
 			return nil, about("no join token was made, because it could not be recorded", err)
 		case first == nil:
 			return s.deps.Membership.JoinToken(id, record.Expires), nil
-		case !now.Before(first.Expires) || now.Before(first.NotBefore) || s.deps.Signer.HasRunOut(first.Expires, first.UntilRunS),
+		case !now.Before(first.Expires) || now.Before(first.NotBefore) || s.deps.Signer.HasRunOut(first.UntilRunS),
 			first.MadeWith != nil && s.deps.Signer.CheckJoinToken(hex.EncodeToString(id[:]), *first.MadeWith) != nil:
 			return nil, recantpb.Invalidf("this idempotency key made the join token %x, which has since expired or been revoked; use a new key", id)
 		}

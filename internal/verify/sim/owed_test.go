@@ -65,7 +65,7 @@ func TestAVouchIsRecordedThoughItsNodeReachesNoPeerAndLosesItsNote(t *testing.T)
 // The node is cut off from when it notes the record until it has answered.
 func TestAVouchWhoseRecordReachesNoPeerIsNotCarriedOut(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		_, others := s.powerCut()
+		dead, others := s.powerCut()
 		time.Sleep(5 * time.Second)
 		via, note := others[0], path.Join(path.Dir(dataDir), "owed")
 		isolate := sync.OnceValue(func() func() { return s.isolate(via) })
@@ -84,6 +84,7 @@ func TestAVouchWhoseRecordReachesNoPeerIsNotCarriedOut(t *testing.T) {
 		if resp, err := call(via, api.Vouch, &recantpb.VouchRequest{All: true}); len(resp.GetNodes()) != len(others) {
 			s.t.Errorf("once its peer was back, the vouch gave %v, %v", resp, err)
 		}
+		dead.start()
 	})
 }
 

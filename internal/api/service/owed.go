@@ -51,10 +51,9 @@ type owed struct {
 }
 
 // owe must come before the act that the writes record. Disks that cannot take the note do not stop an operator from mending the cluster.
-// It fails if the act needs other nodes and none has taken a copy, as the act could then outlast its record.
-func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write, among []cluster.NodeID) error {
+func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write) {
 	if len(writes) == 0 {
-		return nil
+		return
 	}
 	now, shared := s.deps.Signer.Now(), s.ShareDebts != nil && s.deps.Router.Layout().ActiveFormat() >= cluster.Format4
 	var debts []debt
@@ -71,11 +70,9 @@ func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write, a
 		debts = append(debts, d)
 	}
 	s.addDebts(debts)
-	text, err := json.Marshal(debts)
-	if err != nil || !shared {
-		return err
+	if text, err := json.Marshal(debts); err == nil && shared {
+		s.ShareDebts(ctx, text)
 	}
-	return s.ShareDebts(ctx, text, among)
 }
 
 // TakeDebts takes on what another node's ShareDebts was given.

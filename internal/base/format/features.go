@@ -7,20 +7,15 @@ type Feature Number
 
 // Each is a line such as "Name Feature = 5", under a comment that says what it adds.
 const (
-	// Records and transactions.
+// Records and transactions.
 
-	// Rollbacks and conflicts.
+// Rollbacks and conflicts.
 
-	// The store.
+// The store.
 
-	// Replication and recovery.
+// Replication and recovery.
 
-	// The layout and settings.
+// The layout and settings.
 
-	// Access.
-
-	// NamedOpenLists refuses a gRPC request that changes records, unless it names the lists that it leaves open.
-	NamedOpenLists Feature = 5
-	// Odometer is the cluster's running time, which heartbeats and tokens carry.
-	Odometer Feature = 5
+// Access.
 )

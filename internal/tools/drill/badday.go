@@ -63,8 +63,8 @@ func (d *drill) badDay(c *crew) error {
 	if err := d.undoUntilFilled(c.ctx); err != nil {
 		return err
 	}
-	if d.Resolve {
-		if err := d.mergeAll(c.ctx, d.undos[len(d.undos)-1]); err != nil {
+	if last := d.undos[len(d.undos)-1]; d.Resolve && !last.Cancelled {
+		if err := d.mergeAll(c.ctx, last); err != nil {
 			return err
 		}
 	}
@@ -93,7 +93,9 @@ func (d *drill) undoUntilFilled(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		d.undos, filled = append(d.undos, u), filled+u.took()
+		if d.undos, filled = append(d.undos, u), filled+u.took(); u.Cancelled {
+			return nil
+		}
 		if d.faultIsDue() && len(d.undos) == maxKillTries {
 			return fmt.Errorf("each of %d rollbacks was over before the kill landed: ask for more bad changes", maxKillTries)
 		}

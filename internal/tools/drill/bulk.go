@@ -16,6 +16,8 @@ import (
 const (
 	// bulkRecords is about 6 MB, which even among 50 nodes gives each a batch worth a message.
 	bulkRecords = 2000
+	// bulkForGroup is how many small records make a group's part of a call cost more than its messages do.
+	bulkForGroup = 64
 	// maxBulkCalls keeps what one part has in flight under half a gigabyte.
 	maxBulkCalls = 64
 	// historySlices keeps every session busy until the end, although the load's slices are much denser.
@@ -23,6 +25,23 @@ const (
 	// sampledKeysAtOnce keeps the checker's search of a query's keys short.
 	sampledKeysAtOnce = 100
 )
+
+// bulkSize returns how many records one call of a step with no set pace carries, where least is the usual number.
+// Among many groups small records need more, but all the calls in flight hold under a quarter of the records.
+func (d *drill) bulkSize(least int) int {
+	if !d.Small {
+		return least
+	}
+	most := min(bulkForGroup*d.report.Groups, recantpb.MaxBatchItems, d.Records/(4*maxBulkCalls))
+	return max(least, most/chunkRecords*chunkRecords)
+}
+
+// tellFinished shows which machines a step has to wait for.
+func (d *drill) tellFinished(step string) {
+	if d.Parts > 1 {
+		d.story.say("This part has finished %s", step)
+	}
+}
 
 // inBulk calls work for each number from 0 up to n, as many at a time as jobs may run, and shows its progress.
 func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx context.Context, i int) error) error {
@@ -41,15 +60,16 @@ func (d *drill) inBulk(ctx context.Context, what string, n int, work func(ctx co
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	d.tellFinished(what)
 	return context.Cause(ctx)
 }
 
 func (d *drill) eachChunk(ctx context.Context, what string, work func(ctx context.Context, keys []check.Key) error) error {
-	total := d.names.keyCount()
-	return d.inBulk(ctx, what, (total+bulkRecords-1)/bulkRecords, func(ctx context.Context, i int) error {
+	total, size := d.names.keyCount(), d.bulkSize(bulkRecords)
+	return d.inBulk(ctx, what, (total+size-1)/size, func(ctx context.Context, i int) error {
 		ctx, cancel := d.cluster.allow(ctx, patience)
 		defer cancel()
-		return work(ctx, keyRange(i*bulkRecords, min(bulkRecords, total-i*bulkRecords)))
+		return work(ctx, keyRange(i*size, min(size, total-i*size)))
 	})
 }
 

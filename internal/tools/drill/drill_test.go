@@ -133,6 +133,16 @@ func TestABadJobSpreadThroughALongHistory(t *testing.T) {
 	}
 }
 
+func TestSmallRecordsGoInLargerCallsAmongManyGroups(t *testing.T) {
+	slow.Test(t)
+	// That is just enough for two chunks in each call of the history.
+	const history, records = 410_000, 260_000
+	r := runRight(t, fmt.Sprint("drill --json --seed 1 --profile long --groups 16 --rate 4000 --duration 2s --records ", records, " --history ", history, " --bad-changes 4000"))
+	if c := r.Checked; r.Reverted+r.Conflict != r.BadChanges || c.Changes+c.Sampled.OtherChanges < records+history+r.Reverted {
+		t.Errorf("it checked %+v and sampled %+v, with %d reverts and %d conflicts", c, c.Sampled, r.Reverted, r.Conflict)
+	}
+}
+
 func TestJobsReadTwoFieldsOfAgedRecords(t *testing.T) {
 	slow.Test(t)
 	r := runRight(t, small+" --profile large --two-fields --bad-changes 500 --age 2")

@@ -18,6 +18,8 @@ const (
 	sampledChanges = 1_000_000
 	// staffTurnEvery gives the staff their part of the changes.
 	staffTurnEvery = int(1 / staffChanges)
+	// leastTurns spreads the staff's turns, and the bad job's, finely through a history.
+	leastTurns = 20 * staffTurnEvery
 )
 
 // past writes what happened before the measured time, as fast as the cluster takes it. It knows each
@@ -103,8 +105,9 @@ func (d *drill) writeHistory(ctx context.Context, p *past) error {
 	d.story.say("Writing a history of %s changes. All through it, %s rewrites %s records on %d shards",
 		thousands(d.report.History), d.names.actors[badJob], thousands(d.report.BadChanges), d.report.BadShards)
 	began, others := time.Now(), d.History-d.BadChanges
+	size := max(chunkRecords, min(d.bulkSize(chunkRecords), others/leastTurns/chunkRecords*chunkRecords))
 	badTurns := slices.Collect(slices.Chunk(d.badKeys, chunkRecords))
-	turns := len(badTurns) + (others+chunkRecords-1)/chunkRecords
+	turns := len(badTurns) + (others+size-1)/size
 	p.doom(d.badKeys)
 	p.spread.allow(0)
 	err := d.inBulk(ctx, "writing history", turns, func(ctx context.Context, i int) error {
@@ -114,7 +117,7 @@ func (d *drill) writeHistory(ctx context.Context, p *past) error {
 		}
 		p.spread.allow(min(float64(i+1)/float64(turns), float64(p.badDone.Load())/float64(d.BadChanges)))
 		turn := i - badBefore
-		return p.turn(ctx, isStaffTurn(turn), min(chunkRecords, others-turn*chunkRecords))
+		return p.turn(ctx, isStaffTurn(turn), min(size, others-turn*size))
 	})
 	if err == nil {
 		err = d.team.meet(ctx)
@@ -143,28 +146,40 @@ func (p *past) badTurn(ctx context.Context, keys []check.Key) error {
 	return nil
 }
 
-// turn makes count changes: one job's in key order, or one each by as many people.
+// turn makes count changes in one call: jobs' chunks, each in key order, or one change each by as many people.
 func (p *past) turn(ctx context.Context, byStaff bool, count int) error {
-	r := p.random()
-	by, q, next := author{}, &p.spread.staff, func() check.Key { return p.staffKey(r) }
-	if !byStaff {
-		job := p.anyJob(r)
-		by.actor, q, next = firstJob+check.Actor(job), &p.spread.jobs, func() check.Key { return p.advance(job) }
+	r, s := p.random(), p.jobs
+	if byStaff {
+		s = p.staff
 	}
 	for count > 0 {
-		var keys []check.Key
-		// With few records, the other sessions may hold nearly all.
-		for tries := 0; len(keys) < count && tries < 4*chunkRecords; tries++ {
-			if k := next(); p.claim(k, q) {
-				keys = append(keys, k)
-			}
+		var edits []edit
+		// With few records, the other sessions may hold nearly all. So it does not wait for a full call.
+		for left := count; left > 0; left -= chunkRecords {
+			by, keys := p.claimChunk(r, byStaff, min(left, chunkRecords))
+			edits = p.appendEdits(edits, r, by, keys)
 		}
-		if err := p.edit(ctx, r, by, keys); err != nil {
+		if err := p.saveEdits(ctx, s, author{}, edits); err != nil {
 			return err
 		}
-		count -= len(keys)
+		count -= len(edits)
 	}
 	return nil
+}
+
+// claimChunk claims up to count keys for the staff, or for the job that it returns.
+func (p *past) claimChunk(r *rand.Rand, byStaff bool, count int) (by check.Actor, keys []check.Key) {
+	q, next := &p.spread.staff, func() check.Key { return p.staffKey(r) }
+	if !byStaff {
+		job := p.anyJob(r)
+		by, q, next = firstJob+check.Actor(job), &p.spread.jobs, func() check.Key { return p.advance(job) }
+	}
+	for tries := 0; len(keys) < count && tries < 4*chunkRecords; tries++ {
+		if k := next(); p.claim(k, q) {
+			keys = append(keys, k)
+		}
+	}
+	return by, keys
 }
 
 // advance moves a job's cursor past one record, and returns that record.
@@ -185,23 +200,36 @@ func (p *past) claim(k check.Key, q *quota) bool {
 	return allowed
 }
 
-// edit saves an edit of each key, and gives up any claim to it. With no author, each is by another person.
+// edit saves an edit of each key. With no author, each is by another person.
 func (p *past) edit(ctx context.Context, r *rand.Rand, by author, keys []check.Key) error {
-	s, pick := p.jobs, p.anyKey
+	s := p.jobs
 	if by == (author{}) {
-		s, pick = p.staff, p.staffKey
+		s = p.staff
 	}
-	edits := make([]edit, len(keys))
-	for i, k := range keys {
-		e := &edits[i]
-		e.base, e.patch = p.ref(k), policy.Edit(r.Uint32())
+	return p.saveEdits(ctx, s, by, p.appendEdits(nil, r, by.actor, keys))
+}
+
+// appendEdits makes a job's edit of each key or, with no job, a different person's.
+func (p *past) appendEdits(edits []edit, r *rand.Rand, job check.Actor, keys []check.Key) []edit {
+	pick := p.anyKey
+	if job == 0 {
+		pick = p.staffKey
+	}
+	for _, k := range keys {
+		e := edit{base: p.ref(k), patch: policy.Edit(r.Uint32()), actor: job}
 		for _, source := range p.sources(k, r, pick) {
-			p.buildOn(e, p.ref(source))
+			p.buildOn(&e, p.ref(source))
 		}
-		if s == p.staff {
-			e.person = p.anyStaff(r)
+		if job == 0 {
+			e.actor = p.anyStaff(r)
 		}
+		edits = append(edits, e)
 	}
+	return edits
+}
+
+// saveEdits saves the edits, and gives up any claim to their keys.
+func (p *past) saveEdits(ctx context.Context, s *session, by author, edits []edit) error {
 	// A client that had read these versions would carry them in its causal token.
 	for _, c := range []*client.Client{p.cluster.staff, p.cluster.jobs} {
 		c.Observe(client.Version(s.log.Acknowledged()))
@@ -210,8 +238,8 @@ func (p *past) edit(ctx context.Context, r *rand.Rand, by author, keys []check.K
 		return err
 	}
 	p.spread.saved(by.actor, edits...)
-	for _, k := range keys {
-		p.claimed[k].Store(false)
+	for _, e := range edits {
+		p.claimed[e.base.Key].Store(false)
 	}
 	return nil
 }

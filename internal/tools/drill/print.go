@@ -33,6 +33,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.Plan {
 		line("  of which its plan\t%.2f s", r.PlanS)
 	}
+	if slices.ContainsFunc(r.Rollbacks, func(rollback RollbackReport) bool { return rollback.Cancelled }) {
+		line("  CANCELLED\tsomebody ended the last rollback, so only its reverts were checked")
+	}
 	if len(r.Rollbacks) > 1 {
 		line("  rollbacks\t%d, filling %.0f%% of the run", len(r.Rollbacks), 100*r.UndoFilled)
 	}

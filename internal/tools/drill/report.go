@@ -113,6 +113,8 @@ type RollbackReport struct {
 	Seconds     float64 `json:"seconds"`
 	Targets     int     `json:"targets"`
 	TargetsPerS float64 `json:"targets_per_s"`
+	// Cancelled says that somebody ended it from outside. Only its reverts were checked, and it has no speed.
+	Cancelled bool `json:"cancelled,omitzero"`
 }
 
 // Checked is how much the checker judged.
@@ -203,7 +205,11 @@ func (d *drill) concludeUndos() {
 	r.Shares = Shares{share(f.RewrittenByJobs), share(f.RewrittenByStaff), share(f.Conflict), share(f.Derived), share(f.Chained)}
 	for _, u := range d.undos {
 		seconds, targets := u.took().Seconds(), u.AtCompletion.Targets
-		r.Rollbacks = append(r.Rollbacks, RollbackReport{u.id, u.From.Seconds(), seconds, targets, float64(targets) / seconds})
+		rollback := RollbackReport{ID: u.id, AtS: u.From.Seconds(), Seconds: seconds, Targets: targets, Cancelled: u.Cancelled}
+		if !u.Cancelled {
+			rollback.TargetsPerS = float64(targets) / seconds
+		}
+		r.Rollbacks = append(r.Rollbacks, rollback)
 		r.UndoFilled += seconds / r.Seconds
 	}
 }

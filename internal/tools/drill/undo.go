@@ -51,8 +51,10 @@ func (d *drill) rollBack(ctx context.Context, of *undo) (*undo, error) {
 		return nil, err
 	}
 	u.Done, u.id, u.Cut, u.AtCompletion, u.planned = d.log.Now(), done.ID, done.Cut, done.Counts, done.Planned
-	if err := d.listConflicts(ctx, u); err != nil {
-		return nil, err
+	if u.Cancelled = done.Cancelled; !u.Cancelled {
+		if err := d.listConflicts(ctx, u); err != nil {
+			return nil, err
+		}
 	}
 	u.To = time.Since(d.start)
 	if u.span, err = told(ctx, d.team, func() (span, error) { return u.span, nil }); err != nil {
@@ -61,24 +63,38 @@ func (d *drill) rollBack(ctx context.Context, of *undo) (*undo, error) {
 	if u.number = d.log.AddRollback(&u.Rollback); u.number != d.names.rollbackNumber(u.id) {
 		return nil, fmt.Errorf("wrong answer: before rollback %s, an audit showed a rollback that the drill did not start", u.id)
 	}
+	if u.Cancelled {
+		d.story.say("Somebody cancelled it after %.2f s. Its reverts will be checked, but it has no lists", u.took().Seconds())
+		return u, nil
+	}
 	d.story.say("Complete in %.2f s: %s reverted, %s edited since and left alone, %s others built on a bad value",
 		u.took().Seconds(), thousands(done.Counts.Reverted), thousands(done.Counts.Conflict), thousands(done.Counts.Derived))
 	return u, nil
 }
 
-// completion is what a rollback's first complete status said.
+// firstList returns the conflicts that were listed on completion.
+func (u *undo) firstList() []check.Conflict {
+	if u.Cancelled {
+		return nil
+	}
+	return u.Lists[0].Conflicts
+}
+
+// completion is what a rollback's first complete or cancelled status said.
 type completion struct {
-	ID      string
-	Cut     check.Version
-	Counts  check.Counts
-	Planned time.Duration
+	ID        string
+	Cut       check.Version
+	Counts    check.Counts
+	Planned   time.Duration
+	Cancelled bool
 }
 
 const (
-	planning = recantpb.RollbackState_ROLLBACK_STATE_PLANNING
-	planned  = recantpb.RollbackState_ROLLBACK_STATE_PLANNED
-	running  = recantpb.RollbackState_ROLLBACK_STATE_RUNNING
-	complete = recantpb.RollbackState_ROLLBACK_STATE_COMPLETE
+	planning  = recantpb.RollbackState_ROLLBACK_STATE_PLANNING
+	planned   = recantpb.RollbackState_ROLLBACK_STATE_PLANNED
+	running   = recantpb.RollbackState_ROLLBACK_STATE_RUNNING
+	complete  = recantpb.RollbackState_ROLLBACK_STATE_COMPLETE
+	cancelled = recantpb.RollbackState_ROLLBACK_STATE_CANCELLED
 )
 
 func (d *drill) runRollback(ctx context.Context, selector *recantpb.Selector) (done completion, _ error) {
@@ -92,7 +108,10 @@ func (d *drill) runRollback(ctx context.Context, selector *recantpb.Selector) (d
 		if err != nil {
 			return done, err
 		}
-		done.Planned = time.Since(began)
+		if done.Planned = time.Since(began); plan.State == cancelled {
+			done.Cut, done.Cancelled = check.Version(plan.Cut), true
+			return done, nil
+		}
 		d.story.say("Its plan is ready in %.2f s, with %s targets, and %s starts it", done.Planned.Seconds(), thousands(countsOf(plan).Targets), operatorName)
 		if status, err = d.cluster.operator.ControlRollback(ctx, done.ID, recantpb.RollbackAction_ROLLBACK_ACTION_START); err != nil {
 			return done, fmt.Errorf("starting plan %s: %w", done.ID, err)
@@ -103,18 +122,22 @@ func (d *drill) runRollback(ctx context.Context, selector *recantpb.Selector) (d
 		return done, err
 	}
 	cut, counts := check.Version(status.Cut), countsOf(status)
-	if d.Plan && (cut != done.Cut || counts.Targets != done.Counts.Targets) {
+	done.Cancelled = status.State == cancelled
+	if d.Plan && (cut != done.Cut || counts.Targets != done.Counts.Targets && !done.Cancelled) {
 		return done, fmt.Errorf("wrong answer: rollback %s was planned with %d targets at the cut %016x, and ran with %d at %016x",
 			done.ID, done.Counts.Targets, done.Cut, counts.Targets, cut)
 	}
 	done.Cut, done.Counts = cut, counts
+	if d.History > 0 && !done.Cancelled {
+		d.story.say("Its reverts and its trace are done after %.2f s, and %s reads the list", time.Since(began).Seconds(), operatorName)
+	}
 	return done, nil
 }
 
-// follow returns a rollback's status once it has the state want. Until then it must have one of the others.
+// follow returns a rollback's status once it has the state want, or is cancelled. Until then it must have one of the others.
 // The client's WaitRollback asks less and less often, which would add to the time measured.
 func (d *drill) follow(ctx context.Context, status *recantpb.Rollback, want recantpb.RollbackState, others ...recantpb.RollbackState) (_ *recantpb.Rollback, err error) {
-	for id := status.Id; status.State != want; {
+	for id := status.Id; status.State != want && status.State != cancelled; {
 		if !slices.Contains(others, status.State) {
 			return nil, fmt.Errorf("rollback %s stopped in the state %v", id, status.State)
 		}
@@ -189,6 +212,9 @@ var outcomes = map[recantpb.Outcome]check.Outcome{
 
 // readReport fetches a rollback's outcomes, conflicts and counts, once all writing has stopped.
 func (d *drill) readReport(ctx context.Context, u *undo) (err error) {
+	if u.Cancelled {
+		return nil
+	}
 	ctx, cancel := d.cluster.allow(ctx, d.undoPatience())
 	defer cancel()
 	u.Outcomes, err = dealt(ctx, d.team, func(byPart [][]check.KeyOutcome) error {

@@ -170,6 +170,33 @@ func TestRightAnswersPass(t *testing.T) {
 	}
 }
 
+func TestACancelledRollbackIsHeldToItsRevertsAlone(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		restores func(s *story) []Ref
+		want     Violation
+	}{
+		{"no revert", func(*story) []Ref { return nil }, ""},
+		{"one of two", func(s *story) []Ref { return []Ref{s.version(spared, 0)} }, ""},
+		{"a revert of a conflict", func(s *story) []Ref { return []Ref{s.version(edited, 0)} }, WrongRevert},
+		{"one twice", func(s *story) []Ref { return []Ref{s.version(spared, 0), s.version(spared, 0)} }, DoubleRevert},
+	} {
+		s := &story{records: map[Ref]policy.Record{}, export: Listing{Complete: true}}
+		for _, by := range []Actor{clerk, badJob} {
+			for _, k := range []Key{spared, edited, late} {
+				s.write(k, by)
+			}
+		}
+		s.write(edited, clerk)
+		r := &Rollback{Actor: badJob, Cancelled: true}
+		s.undo(r, test.restores(s)...)
+		r.Outcomes = nil
+		if v := s.judge(); test.want == "" && v.Violations() != 0 || test.want != "" && v.Counts[test.want] != 1 {
+			t.Errorf("%s: %+v", test.name, v.Examples)
+		}
+	}
+}
+
 func TestUndoOfAnUndoPasses(t *testing.T) {
 	s := badDay()
 	redo := &Rollback{Undoes: 1, Outcomes: []KeyOutcome{{late, Conflicted}}}

@@ -49,6 +49,8 @@ type Rollback struct {
 	// Acknowledged is Log.Acknowledged from before the request.
 	Acknowledged Version
 	Cut          Version
+	// Cancelled says that it never completed, and Call ends with that news. It has no lists or counts, and may lack any revert.
+	Cancelled bool
 
 	Outcomes []KeyOutcome
 	// Lists are its whole conflict list, each time that it was read after completion.
@@ -73,6 +75,10 @@ func (h *history) checkRollback(id RollbackID, r *Rollback) (tally Tally) {
 	t := trial{history: h, id: id, rollback: r, outcomes: make([]Outcome, h.keys)}
 	if r.Cut < r.Acknowledged {
 		h.add(LostWrite, Ref{}, "rollback %d has the cut %016x, below the acknowledged version %016x", id, r.Cut, r.Acknowledged)
+	}
+	if r.Cancelled {
+		t.checkOutcomes()
+		return tally
 	}
 	got, want := &tally.Reported, &tally.Found
 	got.AtCompletion, got.AtRest = r.AtCompletion, r.AtRest
@@ -185,10 +191,10 @@ func (t *trial) checkOutcomes() (counts Counts) {
 		if revert != none {
 			t.checkRevert(t.at(revert))
 			t.outcomes[k] = Reverted
-		} else if targeted {
+		} else if targeted && !t.rollback.Cancelled {
 			t.outcomes[k] = t.outcomeWithoutRevert(k, reported[k])
 		}
-		if reported[k] != t.outcomes[k] {
+		if reported[k] != t.outcomes[k] && !t.rollback.Cancelled {
 			t.add(WrongOutcome, Ref{Key: k}, "rollback %d reports %v; history gives %v", t.id, reported[k], t.outcomes[k])
 		}
 		tally[t.outcomes[k]]++

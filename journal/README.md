@@ -23,6 +23,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [idle-cores](idle-cores.md) | A core for each busy thread, and work that waits for a lull |
 | [first-full-runs](first-full-runs.md) | `long` and `large` at full size, after the first steps of the redesign |
 | [overload](overload.md) | When a node refuses a batch, and what counts as load |
+| [where-time-goes](where-time-goes.md) | The main job at full size: each phase against its limit, and which machines are last |
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |
 | [old-disks](old-disks.md) | How a restored or emptied disk is kept from voting |

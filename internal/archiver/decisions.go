@@ -39,9 +39,6 @@ func serveOldestLock(ctx context.Context, r *replica.Replica, _ *wire.Stamp) (*w
 // some group does not answer, which has alerts of its own.
 func (d *decisions) unwantedUpTo(ctx context.Context, job archive.Job, upTo hlc.Timestamp, keepLocal time.Duration) hlc.Timestamp {
 	layout := d.router.Layout()
-	if layout.ActiveFormat() < cluster.Format4 {
-		return upTo
-	}
 	if upTo > d.unwanted && !time.Now().Before(d.nextLook) {
 		job.Pause()
 		oldest, reqs := d.router.Clock().Now(), map[cluster.GroupID]*wire.Stamp{}

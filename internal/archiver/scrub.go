@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/archiver/archiverpb"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -42,7 +41,7 @@ func (a *Archiver) scrub(ctx context.Context, job archive.Job, r *replica.Replic
 func (a *Archiver) neighbours(ctx context.Context, job archive.Job, r *replica.Replica) func(keys [][]byte) []string {
 	layout := a.host.Layout()
 	own := layout.RangeOf(r.ID())
-	if own.First == own.Stored().First || layout.ActiveFormat() < cluster.Format3 {
+	if own.First == own.Stored().First {
 		return nil
 	}
 	return func(keys [][]byte) []string {

@@ -87,7 +87,7 @@ func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry 
 
 // packs reports whether values may stay packed. To compare their fields, a group must build them anyway.
 func (q inquiry) packs() bool {
-	return q.req.Packed && !q.req.Fields && q.layout.ActiveFormat() >= cluster.Format3
+	return q.req.Packed && !q.req.Fields
 }
 
 // pageSize says about how long a page's calls take. It has no say in their class.

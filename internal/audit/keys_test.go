@@ -24,7 +24,7 @@ func require(t *testing.T, err error) {
 // openStore returns a store with one empty group, and blocks of a few changes each.
 func openStore(t *testing.T) *store.Store {
 	s, err := store.Open(vfs.NewMem(), "/store", []cluster.GroupID{0}, store.Options{
-		CacheBytes: 8 << 20, BlockBytes: 256, SegmentBytes: 64 << 10, Unpaced: true, ActiveFormat: func() cluster.Format { return cluster.Format3 },
+		CacheBytes: 8 << 20, BlockBytes: 256, SegmentBytes: 64 << 10, Unpaced: true,
 	})
 	require(t, err)
 	t.Cleanup(func() { require(t, s.Close()) })

@@ -23,7 +23,7 @@ type stretch struct {
 
 // stretches divides all the history in which the inquiry can have a match.
 func (q inquiry) stretches(ctx context.Context, cut hlc.Timestamp) (all []stretch, _ error) {
-	if m := filterOf(q.req).Compile(); m.byKey() || m.Txn.Commit != 0 || q.layout.ActiveFormat() < cluster.Format3 {
+	if m := filterOf(q.req).Compile(); m.byKey() || m.Txn.Commit != 0 {
 		for _, g := range q.groups {
 			all = append(all, stretch{group: g, upTo: uint64(hlc.Max)})
 		}

@@ -165,9 +165,7 @@ func (s *Source) servePin(ctx context.Context, r *replica.Replica, req *sourcepb
 		ReadOnly: readOnly, Partitions: partitions.Prefixes, Claimed: partitions.Claimed, Lineage: lineage.Append(nil),
 	}
 	// Either the log or the layout may be the first to show a finalize.
-	if format := max(r.Store().Format(), s.router.Layout().ActiveFormat()); format >= cluster.Format3 {
-		pinned.Format = uint32(format)
-	}
+	pinned.Format = uint32(max(r.Store().Format(), s.router.Layout().ActiveFormat()))
 	return pinned, nil
 }
 

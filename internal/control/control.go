@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/control/partition"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -43,8 +44,6 @@ type Control struct {
 
 	// CheckJoinToken says whether the token with an ID has been revoked. Set it before the node runs.
 	CheckJoinToken func(ctx context.Context, id string) error
-	// Reseal returns that of a node that joins. Set it before the node runs.
-	Reseal func() cluster.Reseal
 
 	pulse *route.Method[*wire.Pulse, *wire.LayoutVersion]
 	amend *route.Method[*wire.Amendment, *wire.LayoutChanges]
@@ -60,6 +59,7 @@ func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs 
 	host.OnLeadControl(c.steer)
 	host.OnLeadControl(c.record)
 	host.OnLeadControl(c.driveDeclarations)
+	host.OnLeadControl(c.recordUpgrade)
 	host.OnLeadControl(c.raiseFormat)
 	host.OnLead(c.raiseFormat)
 	return c
@@ -76,6 +76,9 @@ func (c *Control) update(ctx context.Context, r *replica.Replica, change func(*s
 		}
 		if next, refusal = change(w, before); refusal != nil {
 			next = before
+		}
+		if before.Format < format.Previous {
+			next = upgraded(before, next)
 		}
 		if next == before {
 			return nil

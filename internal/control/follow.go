@@ -61,9 +61,7 @@ func (c *Control) sendPulses(ctx context.Context, disk *diskGauge) {
 			continue
 		}
 		pulse := c.newPulse(layout, meters)
-		if layout.ActiveFormat() >= cluster.Format3 {
-			pulse.Disk = disk.last.Load()
-		}
+		pulse.Disk = disk.last.Load()
 		if _, err := c.pulse.Call(ctx, cluster.ControlGroup, pulse); err != nil {
 			// The control group may have moved, or this node be removed, while it was away.
 			others := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == c.host.Self })

@@ -12,9 +12,6 @@ import (
 
 // AddGaps puts in the layout the spans in which a fenced disk has shown writes to be lost, unless it has them already.
 func (c *Control) AddGaps(ctx context.Context, gaps []cluster.Gap) error {
-	if c.host.Layout().ActiveFormat() < cluster.Format3 { // it has no place for them, and the fenced node's alert must do
-		return nil
-	}
 	text, err := json.Marshal(gaps)
 	if err == nil {
 		_, err = c.ask(ctx, &wire.Amendment{Change: &wire.Amendment_Gaps{Gaps: text}})

@@ -89,11 +89,7 @@ func (c *Control) identityFor(ctx context.Context, request []byte) (*cluster.Ide
 	if err != nil {
 		return nil, err
 	}
-	identity, err := c.identity.Certify(layout, n.ID, key)
-	if err == nil {
-		identity.Reseal = c.Reseal()
-	}
-	return identity, err
+	return c.identity.Certify(layout, n.ID, key)
 }
 
 // Join makes a node a member, through any of the given peer addresses. It returns the node's identity,

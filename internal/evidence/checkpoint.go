@@ -195,9 +195,7 @@ func (n *Notary) extendToKept(ctx context.Context, caller string, g cluster.Grou
 // SignCut signs a checkpoint of the chains that the replicas keep at a cut, without reading history.
 // It shows any later alteration, but cannot say where in a group that is. begun has what only a backup's says.
 func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, begun Checkpoint) ([]byte, error) {
-	if layout.ActiveFormat() >= cluster.Format4 {
-		begun.LogEnds = signedGaps(cluster.GapProtos(layout.AllLogEnds()))
-	}
+	begun.LogEnds = signedGaps(cluster.GapProtos(layout.AllLogEnds()))
 	return n.signChains(ctx, layout, cut, begun, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		kept, err := n.watch.majorityChain(ctx, g, cut)
 		return Chain{{UpTo: Stamp(cut), Chain: Hash(kept)}}, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 )
@@ -58,7 +59,7 @@ func TestTheAuthorityIsReplacedUnderLoad(t *testing.T) {
 	check(leaked.Trust(next))
 	config, err := leaked.TLS()
 	check(err)
-	config.ServerName, config.NextProtos = c.Layout.Nodes[0].TLSName(), []string{"recant-call/4"}
+	config.ServerName, config.NextProtos = c.Layout.Nodes[0].TLSName(), []string{fmt.Sprint("recant-call/", format.Newest)}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &config.Certificates[0], nil }
 	conn, err := tls.Dial("tcp", c.Layout.Nodes[0].Peer, config)
 	check(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 )
 
@@ -49,7 +50,7 @@ func readStoredIdentity(fs vfs.FS, dir string) (storedIdentity, error) {
 	if err := strict.JSON(text, &stored); err != nil {
 		return storedIdentity{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if stored.Checksum != "" || stored.Format >= cluster.FirstRolling {
+	if stored.Checksum != "" || stored.Format.Has(format.Checksums) {
 		if sum, err := sumOf(text); err != nil || sum != stored.Checksum {
 			return storedIdentity{}, fmt.Errorf("%s does not match its checksum, so it is damaged or was edited; put back a copy of this node's own", path)
 		}

@@ -63,7 +63,6 @@ type node struct {
 	hasSalvage atomic.Bool
 	// origin is nil unless a restore has yet to be put on record.
 	origin atomic.Pointer[Origin]
-	reseal atomic.Pointer[cluster.Reseal]
 }
 
 // Run serves until ctx ends or the node is removed, and then hands its leadership over. It returns an error if the disk fails.
@@ -215,7 +214,6 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	recs := records.New(n.router, background, txn.NewHub(n.router, n.host))
 	n.records = recs
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
-	n.openReseal()
 	n.tokens = n.newSigner(clock)
 	n.tokens.KnowsRestore = n.checkOrigin
 	n.signIn = signin.New(n.tokens, n.router, n.host, recs, n.policyCopy(), n.metrics, n.Log)
@@ -246,7 +244,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	if err := n.openDebts(); err != nil {
 		n.Log.Error("some operations may be missing from history, as this file cannot be read", "file", owedFile, "error", err)
 	}
-	n.control.CheckJoinToken, n.control.Reseal = n.service.CheckJoinToken, n.resealForJoiner
+	n.control.CheckJoinToken = n.service.CheckJoinToken
 	return nil
 }
 
@@ -280,7 +278,6 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
 	tasks.Go(func() error { n.service.PayDebts(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
-	tasks.Go(func() error { n.noteResealDue(inner); n.dateReseal(inner); return nil })
 	tasks.Go(func() error { n.stopAtCrash(inner, stop); return nil })
 	tasks.Go(func() error {
 		defer stop()

@@ -64,7 +64,7 @@ func (n *node) newSigner(clock *hlc.Clock) *auth.Signer {
 	})
 	signer.Stamp = func() time.Time { return clock.Now().Time() }
 	signer.KnowsTime = clock.Ready
-	signer.SealWith(n.identity.SealingSeeds(), n.hasFormat4, func() bool { return n.reseal.Load().InGrace(n.identity, clock.Now) })
+	signer.SealWith(n.identity.SealingSeeds())
 	return signer
 }
 

@@ -59,7 +59,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 	}
 	layout := h.Layout()
 	report := &wire.NodeReport{Node: status, LayoutVersion: layout.Version, LayoutBranches: layout.Branches, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
-	report.HasSalvage = s.hasSalvage() && layout.ActiveFormat() >= cluster.Format3
+	report.HasSalvage = s.hasSalvage()
 	report.SplitShortfallBytes = h.SplitShortfall()
 	for _, r := range h.Replicas() {
 		replicaStatus, err := r.Status(ctx)

@@ -55,8 +55,7 @@ func (s *Indexes) Query(ctx context.Context, by records.Author, req *recantpb.Qu
 		through = found[len(found)-1].place
 		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: position.AsOf, Version: position.Version, Key: through}, question)
 	}
-	// The Python editor of release 0.3.0 declares a page without its later whole read, so marks wait for the finalize.
-	inPart := len(req.Fields) > 0 && len(found) > 0 && s.deps.Router.Layout().ActiveFormat() >= cluster.Format4
+	inPart := len(req.Fields) > 0 && len(found) > 0
 	resp.ReadSet = readset.OfPage(fieldrange.Page(whole, position.Key, through), inPart)
 	return resp, s.deps.Records.MarkPage(ctx, by, position, resp.Records)
 }

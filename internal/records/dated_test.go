@@ -14,8 +14,7 @@ import (
 )
 
 func TestAWriteWithADatedKeyHasOneOutcomeWhateverItsDate(t *testing.T) {
-	format, disk := cluster.FirstRolling, vfs.NewMem()
-	s, err := store.Open(disk, "/", []cluster.GroupID{0}, store.Options{CacheBytes: 1 << 20, ActiveFormat: func() cluster.Format { return format }})
+	s, err := store.Open(vfs.NewMem(), "/", []cluster.GroupID{0}, store.Options{CacheBytes: 1 << 20})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,9 +40,6 @@ func TestAWriteWithADatedKeyHasOneOutcomeWhateverItsDate(t *testing.T) {
 	var writes []*recantpb.Write
 	var firsts []answer
 	for n := range 600 {
-		if n == 100 {
-			format = cluster.Format3
-		}
 		write := &recantpb.Write{Op: recantpb.Op_OP_PUT + recantpb.Op(r.IntN(3)), Key: fmt.Sprint(r.IntN(8)), IfChanged: r.IntN(4) == 0}
 		if write.Unconditional = write.Op == recantpb.Op_OP_PATCH; write.Op != recantpb.Op_OP_DELETE {
 			write.Value = fmt.Appendf(nil, `{"n":%d}`, r.IntN(2))
@@ -53,8 +49,8 @@ func TestAWriteWithADatedKeyHasOneOutcomeWhateverItsDate(t *testing.T) {
 		write.Overwrite, write.IdempotencyKey = !write.Unconditional, fmt.Appendf(nil, "%020d", n)
 		recantpb.DateKey(write.IdempotencyKey, date)
 		first, addedRow := send(write)
-		if first.version != 0 && (format < cluster.Format3 && !addedRow || format == cluster.Format3 && date == now && addedRow) {
-			t.Fatalf("in format %d at %d, a write dated %d left a row: %t", format, now, date, addedRow)
+		if first.version != 0 && date == now && addedRow {
+			t.Fatalf("at %d, a write dated %d left a row: %t", now, date, addedRow)
 		}
 		writes, firsts = append(writes, write), append(firsts, first)
 		for _, i := range []int{n, r.IntN(n + 1), max(n-r.IntN(10), 0)} {

@@ -38,9 +38,6 @@ func (noMarks) AwaitSettled(ctx context.Context, _ *replica.Replica, p *replica.
 // MarkWith has m mark every read of the present. It must be called before the node runs.
 func (s *Records) MarkWith(m Marker) { s.marker = m }
 
-// leadersTellMarks is false in format 2, whose nodes lack the calls.
-func (s *Records) leadersTellMarks() bool { return s.router.Layout().ActiveFormat() >= cluster.Format3 }
-
 // leadersMarks are the leaders' replies to one question.
 type leadersMarks map[cluster.GroupID]*wire.MarkedStamp
 
@@ -72,10 +69,6 @@ func (s *Records) snapshot(ctx context.Context, keys []string, parts func() []pa
 	if asked != 0 {
 		return asked, nil, s.router.Clock().Admit(ctx, asked)
 	}
-	if !s.leadersTellMarks() {
-		cut, err := s.router.Now(ctx, groupsOf(parts()), after)
-		return cut, nil, err
-	}
 	return s.askLeaders(ctx, admit.TicketOf(ctx).Caller(), keys, parts, after)
 }
 
@@ -91,9 +84,6 @@ func (s *Records) askLeaders(ctx context.Context, caller string, keys []string, 
 
 // AddMarks gives some records the conflicts that are open on their keys now.
 func (s *Records) AddMarks(ctx context.Context, caller string, records []*recantpb.Record) error {
-	if !s.leadersTellMarks() {
-		return nil
-	}
 	keys := make([]string, len(records))
 	for i, record := range records {
 		keys[i] = record.Key

@@ -30,7 +30,7 @@ func NewMover(rt *route.Router) *Mover {
 
 // Move must run while every group lists the partitions, and none takes writes under them yet. It can be repeated, and an earlier run does no harm.
 func (m *Mover) Move(ctx context.Context, added recantpb.Partitions) error {
-	if len(added) == 0 || m.router.Layout().ActiveFormat() < cluster.Format4 {
+	if len(added) == 0 {
 		return nil
 	}
 	_, err := route.Replan(func() (struct{}, error) { return struct{}{}, m.moveIn(ctx, m.router.Layout(), added) })

@@ -60,11 +60,3 @@ func (s *Records) everyGroup() (parts []part) {
 	}
 	return parts
 }
-
-func groupsOf(parts []part) []cluster.GroupID {
-	groups := make([]cluster.GroupID, len(parts))
-	for i, p := range parts {
-		groups[i] = p.group
-	}
-	return groups
-}

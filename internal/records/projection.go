@@ -1,7 +1,6 @@
 package records
 
 import (
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -37,32 +36,8 @@ func (p *projector) keep(value []byte) []byte {
 // fill sets all of a record but its key. The stored value is one that keep returned.
 func (p *projector) fill(record *recantpb.Record, stored store.Record) {
 	record.Version, record.Actor, record.Value = uint64(stored.Version), stored.Actor, stored.Value
-	p.label(record)
-}
-
-func (p *projector) label(record *recantpb.Record) {
 	exists := record.Value != nil
 	record.Partial, record.Absent = exists && (p.noValues || p.fields != nil), !exists && p.noValues
-}
-
-// replicasProject is false in format 2, whose nodes send only whole values. The node that was called then cuts them down.
-func (s *Records) replicasProject() bool { return s.router.Layout().ActiveFormat() >= cluster.Format3 }
-
-// cutDown does to whole records what a replica does in format 3. It leaves alone those that have their known version.
-func cutDown(records []*recantpb.Record, known []uint64, fields []string, noValues bool) error {
-	p, err := newProjector(fields, noValues, store.OnHeap)
-	if err != nil || p.fields == nil && !noValues {
-		return err
-	}
-	for i, record := range records {
-		if record.Value != nil {
-			record.Value = p.keep(record.Value)
-		}
-		if !isKnown(record.Version, known, i) {
-			p.label(record)
-		}
-	}
-	return nil
 }
 
 // isKnown reports whether the caller has a record's version already, so that it comes with nothing else.

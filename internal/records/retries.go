@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -21,7 +20,7 @@ import (
 //
 // The exception is a write whose key is never sent with another (see recantpb.SingleUsePrefix). If that
 // names the version that it replaces, or is its record's first, history can tell its outcome: it is the next
-// version. Release 0.1.0 treated all keys so. From format 3, a dated key does the same for a record that has not changed since its date.
+// version. Release 0.1.0 treated all keys so. A dated key does the same for a record that has not changed since its date.
 
 // requestIDs name a write. Both are zero if it has no idempotency key.
 type requestIDs struct {
@@ -125,7 +124,7 @@ func (j *judge) once(write *recantpb.Write, ids requestIDs) (hlc.Timestamp, *rec
 	case system && (code == recantpb.Code_CODE_EXISTS || code == recantpb.Code_CODE_VERSION_MISMATCH):
 	case singleUse && code == recantpb.Code_CODE_VERSION_MISMATCH: // a record never returns to a version
 	case singleUse && version != 0 && (write.IfVersion != 0 || head == 0 && createsOnly(write)):
-	case !system && isFirstSinceDate(write, head, version) && j.writer.Format() >= cluster.Format3:
+	case !system && isFirstSinceDate(write, head, version):
 	default:
 		err = j.outcomes.Add(write.Key, ids.outcome, Outcome{Version: version, Refusal: rejection, Body: bodyOf(write, digest)})
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -41,7 +40,7 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 		start = position.Key + "\x00"
 	}
 
-	next, cutHere := map[cluster.GroupID]string{}, !s.replicasProject()
+	next := map[cluster.GroupID]string{}
 	records, more, err := route.Merge[*recantpb.Record]{
 		Compare: func(a, b *recantpb.Record) int { return strings.Compare(a.Key, b.Key) },
 		Size:    (*recantpb.Record).SizeVT,
@@ -52,21 +51,12 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 				reqs[source.Group] = &wire.ScanPart{
 					Caller: by.Caller(), Listing: uint64(budget.ListingOf(string(query), uint64(asOf))), AsOf: uint64(asOf), Prefix: req.Prefix,
 					From: cmp.Or(next[source.Group], start), Limit: uint32(source.WantRows), MaxBytes: uint32(source.WantBytes), Room: uint32(source.Room),
-				}
-				if !cutHere {
-					reqs[source.Group].Fields, reqs[source.Group].Through = req.Fields, req.Through
+					Fields: req.Fields, Through: req.Through,
 				}
 			}
 			parts, err := s.scan.CallAll(ctx, reqs)
 			for _, source := range sources {
 				part := parts[source.Group]
-				if cutHere && part != nil {
-					part.Records = slices.DeleteFunc(part.Records, func(r *recantpb.Record) bool { return isPast(r.Key, req.Through) })
-					if isPast(part.Next, req.Through) {
-						part.Next = ""
-					}
-					err = cmp.Or(err, cutDown(part.GetRecords(), nil, req.Fields, false))
-				}
 				source.Rows, source.Done, next[source.Group] = part.GetRecords(), part.GetNext() == "", part.GetNext()
 				source.NextBytes, source.Reached = int(part.GetNextBytes()), new(&recantpb.Record{Key: part.GetNext()})
 			}

@@ -120,14 +120,11 @@ func (ts *turns) noteWrite(key string) (outOfTurn bool) {
 	return l != nil
 }
 
-// noteTransaction is noteWrite for each write of one that has been applied. It names the keys only if every node knows that field.
-func (ts *turns) noteTransaction(t *recantpb.TransactRequest, result *recantpb.WriteResult, namesKeys bool) {
+// noteTransaction is noteWrite for each write of one that has been applied.
+func (ts *turns) noteTransaction(t *recantpb.TransactRequest, result *recantpb.WriteResult) {
 	for _, write := range t.GetWrites()[:len(result.Versions)] {
-		if !ts.noteWrite(write.Key) {
-			continue
-		}
-		if result.OutOfTurn = true; namesKeys {
-			result.OutOfTurnKeys = append(result.OutOfTurnKeys, strings.Clone(write.Key))
+		if ts.noteWrite(write.Key) {
+			result.OutOfTurn, result.OutOfTurnKeys = true, append(result.OutOfTurnKeys, strings.Clone(write.Key))
 		}
 	}
 }

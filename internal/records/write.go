@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -313,7 +312,7 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 		switch {
 		case req.Transactions != nil:
 			if !req.Bulk && err == nil {
-				s.turns.noteTransaction(req.Transactions[i], &results[i], s.router.Layout().ActiveFormat() >= cluster.Format4)
+				s.turns.noteTransaction(req.Transactions[i], &results[i])
 			}
 		case write.Turn != 0:
 			s.turns.end(write.Key, turn(write.Turn).ticket())

@@ -75,7 +75,7 @@ func (s *Rollbacks) acted(ctx context.Context, by records.Author, rec record.Rec
 			return rec, err
 		}
 		author := system.AuthorOf(by)
-		rec.StartedBy, rec.Via, rec.CountsDeleted = author.GetActor(), author.GetVia(), s.inFormat3()
+		rec.StartedBy, rec.Via, rec.CountsDeleted = author.GetActor(), author.GetVia(), true
 	}
 	return rec, nil
 }

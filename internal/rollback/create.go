@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
@@ -145,8 +144,8 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 			return nil, err
 		}
 	}
-	rec.CountsDeleted, rec.Adoptable = s.inFormat3(), dryRun && s.rt.Layout().ActiveFormat() >= cluster.Format4
-	if !s.inFormat3() || !s.linker.Needed(ctx, &rec) {
+	rec.CountsDeleted, rec.Adoptable = true, dryRun
+	if !s.linker.Needed(ctx, &rec) {
 		rec.Units = nil
 	}
 	state := record.Running

@@ -6,8 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harbor-mutual/recant/internal/base/apijson"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
@@ -18,16 +16,12 @@ import (
 // namedReverters keeps a refusal readable.
 const namedReverters = 20
 
-func (s *Rollbacks) inFormat3() bool { return s.rt.Layout().ActiveFormat() >= cluster.Format3 }
-
 // checkReverts refuses a new rollback that would pass over reverts which its operator may have meant.
 // Where the answer depends on the cut, it fixes that in rec.
 func (s *Rollbacks) checkReverts(ctx context.Context, by records.Author, rec *record.Record) (err error) {
 	switch sel := rec.Selector; {
-	case sel.GetRollback() != "" || len(sel.GetChanges()) > 0:
+	case sel.GetRollback() != "" || len(sel.GetChanges()) > 0 || sel.GetReverts() != 0:
 		return nil
-	case sel.GetReverts() != 0:
-		return s.fitReverts(rec)
 	case target.NamesWriter(sel):
 		return s.planner.CheckNotOnlyReverts(ctx, sel)
 	}
@@ -40,20 +34,6 @@ func (s *Rollbacks) checkReverts(ctx context.Context, by records.Author, rec *re
 	}
 	return recantpb.Invalidf("the range holds reverts made by %s. Set reverts (--reverts) to include, to undo those too and so leave the records as they were before the range, "+
 		"or to skip, to keep what they undid undone", strings.Join(ids, ", "))
-}
-
-// fitReverts keeps the choice out of format 2, whose nodes refuse it, and always skip.
-func (s *Rollbacks) fitReverts(rec *record.Record) (err error) {
-	switch {
-	case s.inFormat3():
-		return nil
-	case target.IncludesReverts(rec.Selector):
-		return recantpb.Invalidf("a filter can include reverts only once the upgrade is over; run: recant cluster finalize")
-	}
-	rec.Selector = proto.CloneOf(rec.Selector)
-	rec.Selector.Reverts = 0
-	rec.Select, err = apijson.Marshal(rec.Selector)
-	return err
 }
 
 // revertersWithin names the rollbacks that have a revert which passes rec's filter, up to its cut.

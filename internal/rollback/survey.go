@@ -12,10 +12,7 @@ import (
 
 // Survey is ListRollbacks for the metrics, which are asked for all day. It takes no call for a rollback at rest. Of those it may
 // leave out plans and all that have no open conflict, and give only the others' state and that count. The order is not defined.
-func (s *Rollbacks) Survey(ctx context.Context, by records.Author, req *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
-	if !s.inFormat3() {
-		return s.ListRollbacks(ctx, by, req)
-	}
+func (s *Rollbacks) Survey(ctx context.Context, _ records.Author, req *recantpb.ListRollbacksRequest) (*recantpb.ListRollbacksResponse, error) {
 	replies, err := s.survey.CallEvery(ctx, req)
 	if err != nil {
 		return nil, err

@@ -27,9 +27,7 @@ var unpaced = archive.Job{Step: noStep, Pause: func() {}}
 
 // archived is a group's log, a shelf, and an author who writes the log and lets go of nothing.
 type archived struct {
-	// format is the members', if it is set.
-	format cluster.Format
-	t      *testing.T
+	t *testing.T
 	dice
 	log    history
 	shelf  *archivetest.Memory
@@ -54,9 +52,6 @@ func newArchived(t *testing.T, seed uint64) *archived {
 
 func (a *archived) options(shelf *archivetest.Memory) Options {
 	opts := catalogued()
-	if a.format != 0 {
-		opts = inFormat(a.format, opts)
-	}
 	opts.Archive = archive.New(archive.Options{Settings: func() cluster.Archive { return cluster.Archive{Locations: []string{"/mnt/vault"}, Marker: "m"} }, Open: shelf.Open, CacheBytes: 8 << 10})
 	return opts
 }

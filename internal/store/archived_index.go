@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store/archive"
 	"github.com/harbor-mutual/recant/internal/store/index"
 )
@@ -15,7 +14,7 @@ import (
 // rows, or moves a part of the index of reads to the archive. Both are derived, so no other replica has a say.
 func (a *Archiving) Shrink(ctx context.Context, job archive.Job) (worked bool, _ error) {
 	g := a.group
-	if g.Format() < cluster.Format3 || g.EvictedUpTo() == 0 || !g.store.hasRoom() {
+	if g.EvictedUpTo() == 0 || !g.store.hasRoom() {
 		return false, nil
 	}
 	if packed, err := a.packRows(job.Step); packed || err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
@@ -13,7 +14,7 @@ import (
 
 // formatVersion starts manifests, copies, and the fragments of backups. A log's fragments start with the
 // cluster's active format, and the state row with the highest of those that the group has applied.
-const formatVersion = byte(cluster.FirstRolling)
+const formatVersion = byte(format.Framing)
 
 func checkFormat(what string, version byte) error {
 	return cluster.CheckReadable(what, cluster.Format(version))
@@ -57,7 +58,7 @@ func (st *groupState) encode() []byte {
 
 // decodeState decodes a state row. No row is an empty group.
 func decodeState(data []byte) (groupState, error) {
-	st := groupState{format: cluster.FirstRolling}
+	st := groupState{format: format.Framing}
 	if len(data) == 0 {
 		return st, nil
 	}

@@ -62,7 +62,7 @@ func TestComparingRowsTakesAStepForEachChange(t *testing.T) {
 
 func TestAMissingIndexRowForArchivedHistoryIsDamage(t *testing.T) {
 	for _, packed := range []bool{false, true} {
-		a := newArchivedInFormat3(t, 1)
+		a := newArchived(t, 1)
 		a.grow(400)
 		m := a.open(newDisk(t))
 		a.prepare(m, a.log.last().stamp)

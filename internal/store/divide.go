@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 )
@@ -171,7 +172,7 @@ func (g *Group) shareFiles(work *errgroup.Group, heirs []*unborn) (*kv.Cursor, g
 		dirs, shares = append(dirs, u.dir()), append(shares, func() error { return g.live.files.Share(u.dir()) })
 	}
 	for i, col := range g.columns {
-		legacy, err := col.Legacy(state.columns[i], state.format >= cluster.Format3)
+		legacy, err := col.Legacy(state.columns[i], state.format.Has(format.Lineage))
 		if err != nil {
 			rows.Close()
 			s.syncMu.Unlock()

@@ -91,7 +91,7 @@ func (c linkingInTurn) Link(from, to string) error {
 func TestACrashAtAnyWriteOfADivisionLeavesEachHeirWholeOrAbsent(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	for _, format := range []cluster.Format{cluster.FirstRolling, cluster.Format3} {
+	for _, format := range []cluster.Format{2, cluster.Supported.Newest} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { crashDivision(t, format) })
 	}
 }
@@ -159,7 +159,7 @@ func TestHeirsOfHeirsShareTheArchiveAndAreCopiedAsTheyAre(t *testing.T) {
 
 func TestAnHeirIsMostlyInheritedUntilItHasAsMuchOfItsOwn(t *testing.T) {
 	t.Parallel()
-	s := openStore(t, newDisk(t), inFormat(cluster.Format3, catalogued()))
+	s := openStore(t, newDisk(t), catalogued())
 	grow := func(g *Group, entries int) {
 		for w := g.NewWriter(); entries > 0; entries-- {
 			w.Begin(1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
@@ -120,8 +121,8 @@ func parseEntry(entry []byte, after hlc.Timestamp) ([]step, hlc.Timestamp, error
 func (b *blockReader) parseEntry(steps []step, entry []byte, after hlc.Timestamp) ([]step, hlc.Timestamp, error) {
 	b.memory, b.last = b.memory[:0], nil
 	for r := codec.NewReader(entry); r.More(); {
-		format := r.Byte()
-		if err := checkFormat("a fragment", format); err != nil {
+		written := r.Byte()
+		if err := checkFormat("a fragment", written); err != nil {
 			return nil, 0, err
 		}
 		stamp := hlc.Timestamp(r.Uint64())
@@ -136,7 +137,7 @@ func (b *blockReader) parseEntry(steps []step, entry []byte, after hlc.Timestamp
 			steps = append(steps, step{})
 			s := &steps[len(steps)-1]
 			if s.read(&body); s.kind == stepBlock {
-				if cluster.Format(format) < cluster.Format3 || !b.open(s.value) {
+				if !cluster.Format(written).Has(format.PackedBlocks) || !b.open(s.value) {
 					return nil, 0, errMalformedFragment
 				}
 				steps = steps[:len(steps)-1]

@@ -22,7 +22,7 @@ func BenchmarkLeftOnDisk(b *testing.B) {
 	if b.N == 1 {
 		return
 	}
-	vault, opts := &archivetest.Memory{}, inFormat(cluster.Format3, Options{Unpaced: true})
+	vault, opts := &archivetest.Memory{}, Options{Unpaced: true}
 	vault.Replace("markers/m", []byte("m"))
 	opts.Archive = archive.New(archive.Options{Settings: func() cluster.Archive { return cluster.Archive{Locations: []string{"/v"}, Marker: "m"} }, Open: vault.Open})
 	s := must(Open(vfs.Default, b.TempDir(), testGroups, opts))(b)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
@@ -55,7 +56,7 @@ func (g *Group) Ancestors() (Lineage, error) {
 
 // ancestorsOfHeirs goes by the group's own format, so that every replica's heirs have the same.
 func (g *Group) ancestorsOfHeirs(heirs cluster.Ranges, end *groupState) (Lineage, error) {
-	if end.format < cluster.Format3 {
+	if !end.format.Has(format.Lineage) {
 		return nil, nil
 	}
 	older, err := g.Ancestors()

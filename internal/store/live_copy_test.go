@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/internal/store/live"
 )
@@ -71,7 +70,6 @@ func TestABadLivePartIsStillKnownAfterARestart(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		a := newArchived(t, 1)
-		a.format = cluster.Format4
 		source, refilled := a.copyOfRotten(archivetest.Down)
 		restart := func(m *member) *member {
 			check(t, errors.Join(m.store.Checkpoint(), m.store.Close()))

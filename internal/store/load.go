@@ -47,12 +47,9 @@ func (g *Group) LoadRows(page []byte, above hlc.Timestamp) error {
 	return g.Load(fragment)
 }
 
-// MarkRows has a group's first page name its format, from format 4. Release 0.2.0 labels any backup that it takes
+// MarkRows has a group's first page name its format. Release 0.2.0 labels any backup that it takes
 // as its own, but like 0.3.0 it refuses to restore such a page.
 func MarkRows(page []byte, f cluster.Format) []byte {
-	if f < cluster.Format4 {
-		return page
-	}
 	return append([]byte{stepFormat, byte(f)}, page...)
 }
 

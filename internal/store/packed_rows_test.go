@@ -7,18 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 )
-
-func newArchivedInFormat3(t *testing.T, seed uint64) *archived {
-	a := newArchived(t, seed)
-	a.author = openStore(t, newDisk(t), inFormat(cluster.Format3, catalogued())).Group(testGroups[0])
-	a.writer = a.author.NewWriter()
-	return a
-}
 
 func (a *archived) shrink(m *member) {
 	for must(m.work.Shrink(a.t.Context(), unpaced))(a.t) {
@@ -68,7 +60,7 @@ func (a *archived) checkRows(g *Group) {
 func TestAPowerLossAtAnyWriteOfShrinkingChangesNoAnswer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	a, disk := newArchivedInFormat3(t, 1), newCrashRecorder(t)
+	a, disk := newArchived(t, 1), newCrashRecorder(t)
 	g := openStore(t, linkingInTurn{disk}, a.options(a.shelf)).Group(testGroups[0])
 	m := &member{g, disk.disk, g.Archiving()}
 	a.grow(400)
@@ -91,21 +83,13 @@ func TestAPowerLossAtAnyWriteOfShrinkingChangesNoAnswer(t *testing.T) {
 	a.checkCounts(t, g)
 }
 
-func TestNothingShrinksInFormat2(t *testing.T) {
-	t.Parallel()
-	a := newArchived(t, 1)
-	m, _ := a.evicted()
-	a.checkReaders(t, m.Group) // which builds parts
-	same(t, "there was a step", must(m.work.Shrink(t.Context(), unpaced))(t), false)
-}
-
 // The healing replica's copy is older than what its peer has evicted and packed, and it asks another peer for every other reply.
 func TestHealingTakesRowsInTurnFromPeersThatHavePackedThemAndNot(t *testing.T) {
 	slow.Test(t)
 	for seed := range orShort[uint64](4, 1) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			a := newArchivedInFormat3(t, seed)
+			a := newArchived(t, seed)
 			var healing []*member
 			for range 6 {
 				a.grow(70)
@@ -141,7 +125,7 @@ func TestHealingTakesRowsInTurnFromPeersThatHavePackedThemAndNot(t *testing.T) {
 func TestAnArchivedIndexOutlastsAnOutageAndIsBuiltAgainIfItIsLost(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		a := newArchivedInFormat3(t, 1)
+		a := newArchived(t, 1)
 		m, _ := a.evicted()
 		a.checkReaders(t, m.Group)
 		a.shrink(m)

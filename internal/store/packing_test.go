@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
 func inFormat(format cluster.Format, opts Options) Options {
@@ -17,12 +18,15 @@ func inFormat(format cluster.Format, opts Options) Options {
 func TestPackedFragmentsLeaveTheSameFiles(t *testing.T) {
 	var logBytes [2]int
 	var states [2]groupState
-	for i, format := range []cluster.Format{cluster.FirstRolling, cluster.Format3} {
+	for i, packed := range []bool{false, true} {
 		d, h := newDice(1), newHistory()
-		g := openStore(t, newDisk(t), inFormat(format, tiny)).Group(testGroups[0])
+		g := openStore(t, newDisk(t), tiny).Group(testGroups[0])
 		w := g.NewWriter()
 		for range 200 {
-			if d.propose(t, w, &h); d.oneIn(3) {
+			if d.propose(t, w, &h); !packed {
+				h[len(h)-1].data = unpackedAfter(w, h[len(h)-2].stamp)
+			}
+			if d.oneIn(3) {
 				h.catchUp(t, g)
 			}
 			logBytes[i] += len(h.last().data)
@@ -35,6 +39,16 @@ func TestPackedFragmentsLeaveTheSameFiles(t *testing.T) {
 	same(t, "the chain", states[1].chain, states[0].chain)
 	same(t, "the columns", states[1].columns, states[0].columns)
 	same(t, "whether the log is shorter", logBytes[1] < logBytes[0], true)
+}
+
+// unpackedAfter returns the fragments in flight above a stamp, as they were before they were packed.
+func unpackedAfter(w *Writer, stamp hlc.Timestamp) (entry []byte) {
+	for _, f := range w.pending {
+		if f.stamp > stamp {
+			entry = append(entry, f.bytes...)
+		}
+	}
+	return entry
 }
 
 // batches returns the fragments of some jobs' batches, of which none has been applied when the next is made.
@@ -52,7 +66,7 @@ func batches(t *testing.T, g *Group, count int) (fragments [][]byte) {
 }
 
 func TestAWriterForeseesItsBlocks(t *testing.T) {
-	g, packed := openStore(t, newDisk(t), inFormat(cluster.Format3, tiny)).Group(testGroups[0]), 0
+	g, packed := openStore(t, newDisk(t), tiny).Group(testGroups[0]), 0
 	for range 3 {
 		for _, fragment := range batches(t, g, 3) {
 			check(t, g.Apply(g.Applied().Index+1, 1, fragment))
@@ -72,10 +86,12 @@ func TestAWriterForeseesItsBlocks(t *testing.T) {
 }
 
 func TestABadPackedFragmentIsRefusedOrWhole(t *testing.T) {
-	fragment := batches(t, openStore(t, newDisk(t), inFormat(cluster.Format3, tiny)).Group(testGroups[0]), 1)[0]
+	fragment := batches(t, openStore(t, newDisk(t), tiny).Group(testGroups[0]), 1)[0]
 	for at := range fragment {
 		bad := bytes.Clone(fragment)
-		bad[at]-- // at the start, this claims format 2
+		if bad[at]--; at == 0 {
+			bad[0] = 2
+		}
 		steps, _, err := parseEntry(bad, 0)
 		if at == 0 && err == nil {
 			t.Fatal("a packed block passed in format 2")

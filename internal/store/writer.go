@@ -213,14 +213,13 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 	format := w.Format()
 	finishFragment(w.open.bytes, stamp)
 	w.open.bytes[0] = byte(format)
-	if encoded = w.open.bytes; format >= cluster.Format3 {
-		if len(w.pending) == 0 {
-			w.packer.blocks.Follow(w.group.columns[dataColumn])
-		}
-		if packed := w.packer.pack(w.open.bytes); len(packed) < len(encoded) {
-			finishFragment(packed, stamp)
-			encoded, packed[0] = packed, byte(format)
-		}
+	encoded = w.open.bytes
+	if len(w.pending) == 0 {
+		w.packer.blocks.Follow(w.group.columns[dataColumn])
+	}
+	if packed := w.packer.pack(w.open.bytes); len(packed) < len(encoded) {
+		finishFragment(packed, stamp)
+		encoded, packed[0] = packed, byte(format)
 	}
 	encoded = slices.Clip(bytes.Clone(encoded))
 	f := &fragment{stamp: stamp, bytes: encoded, changes: slices.Clone(w.open.changes)}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -18,7 +17,7 @@ import (
 func (s *Records) checkNotDeferred(ctx context.Context, keys ...string) error {
 	layout := s.rt.Layout()
 	recovered := layout.LastRecovery().At
-	if recovered == 0 || layout.ActiveFormat() < cluster.Format4 {
+	if recovered == 0 {
 		return nil
 	}
 	for _, key := range keys {

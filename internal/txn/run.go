@@ -153,10 +153,7 @@ func (r *run) attempt(ctx context.Context, parts []part) (Result, error) {
 	patience := r.host.Peers.Stretch(usualPatience, attemptRounds) << min(max(r.lapses-1, 0), 4)
 	a := &txnpb.Attempt{
 		Kind: r.name, Id: max(rand.Uint64(), 1), Began: uint64(r.router.Clock().Now()), Anchor: r.anchor.Key,
-		PatienceMs: uint32(patience.Milliseconds()), Header: r.Header,
-	}
-	if r.router.Layout().ActiveFormat() >= cluster.Format4 {
-		a.Coordinator = uint32(r.host.Self)
+		PatienceMs: uint32(patience.Milliseconds()), Header: r.Header, Coordinator: uint32(r.host.Self),
 	}
 	var verdict *txnpb.Verdict
 	vote, locked, err := r.prepare(a, parts[1:])

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -38,7 +37,7 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 						failedAt = len(answers)
 						return err
 					}
-					if len(answer.Versions) > 0 && c.watched != nil && w.Format() >= cluster.Format4 {
+					if len(answer.Versions) > 0 && c.watched != nil {
 						answer.Watched = c.watchedBy(steps[len(answers)])
 					}
 					answers = append(answers, answer)

@@ -14,11 +14,8 @@ type Sealer []sealingKey
 
 // Sealer returns the one for receipts and most cursors. Those open the past to readers, so its key goes with the authority.
 func (s *Signer) Sealer() Sealer {
-	switch {
-	case s.mayReseal == nil || !s.mayReseal():
+	if s.renewed == nil {
 		return s.lasting
-	case s.opensFirst():
-		return s.resealing
 	}
 	return s.renewed
 }
@@ -26,15 +23,10 @@ func (s *Signer) Sealer() Sealer {
 // LastingSealer returns the one whose key only a restore replaces. It is for auditors' cursors, which do not expire, and open nothing new to them.
 func (s *Signer) LastingSealer() Sealer { return s.lasting }
 
-// SealWith gives Sealer its seeds, for when all nodes are known to have them. It opens both kinds before
-// that, and afterwards while opensFirst holds, so that no read under way fails. Call it before use.
-func (s *Signer) SealWith(seeds [][]byte, allHave, opensFirst func() bool) {
+// SealWith gives Sealer its seeds. Call it before use.
+func (s *Signer) SealWith(seeds [][]byte) {
 	for _, seed := range seeds {
 		s.renewed = append(s.renewed, newSealingKey(seed, s.clusterID))
-	}
-	s.mayReseal, s.opensFirst, s.resealing = allHave, opensFirst, slices.Concat(s.renewed, s.lasting)
-	if !allHave() {
-		s.lasting = slices.Concat(s.lasting, s.renewed)
 	}
 }
 

@@ -41,15 +41,15 @@ func TestANewAuthorityReplacesTheKeyForReceipts(t *testing.T) {
 	if err := errors.Join(errIDs, errNext); err != nil {
 		t.Fatal(err)
 	}
-	id, finalized, inGrace := ids[0], true, false
+	id := ids[0]
 	start := func() *Signer {
 		s := NewSigner(id.TokenKey, "c1", time.Now)
-		s.SealWith(id.SealingSeeds(), func() bool { return finalized }, func() bool { return inGrace })
+		s.SealWith(id.SealingSeeds())
 		return s
 	}
 	opens := func(a, b Sealer) bool { _, ok := a.Open(b.Seal("text")); return ok }
 	agree := func(a, b *Signer) bool { return opens(a.Sealer(), b.Sealer()) && opens(b.Sealer(), a.Sealer()) }
-	leaked := NewSigner(id.TokenKey, "c1", time.Now) // which is also as release 0.3.0 seals
+	leaked := NewSigner(id.TokenKey, "c1", time.Now)
 	last := start()
 	for i, pass := range []func(cluster.Authority) error{id.Trust, id.Use, id.Forget} {
 		if err := pass(next); err != nil || !agree(last, start()) {
@@ -59,13 +59,5 @@ func TestANewAuthorityReplacesTheKeyForReceipts(t *testing.T) {
 	}
 	if opens(last.Sealer(), leaked.Sealer()) || !opens(last.LastingSealer(), leaked.LastingSealer()) {
 		t.Error("the old key must open auditors' cursors, and nothing else")
-	}
-	finalized = false
-	upgraded := start()
-	if !agree(upgraded, leaked) {
-		t.Error("nodes differ during an upgrade")
-	}
-	if finalized, inGrace = true, true; !agree(upgraded, last) || !opens(upgraded.Sealer(), leaked.Sealer()) {
-		t.Error("the finalize fails reads that are under way")
 	}
 }

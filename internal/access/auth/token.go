@@ -121,8 +121,7 @@ type Signer struct {
 	// Stamp orders tokens and revocations. Unlike the time, it never goes back, so it may be far ahead. Set it before use.
 	Stamp func() time.Time
 
-	lasting, resealing, renewed Sealer
-	mayReseal, opensFirst       func() bool
+	lasting, renewed Sealer
 
 	// key is generation 0's. It seals auditors' cursors even after it is retired.
 	key       ed25519.PrivateKey

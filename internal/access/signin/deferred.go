@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/system/term"
@@ -16,9 +15,6 @@ import (
 
 // amendDeferred has the leader and this node go by p in the place of a version. It reports false if the record is not deferred.
 func (f *Follower) amendDeferred(ctx context.Context, p *auth.Policy, replaces hlc.Timestamp) (deferred bool, _ error) {
-	if f.router.Layout().ActiveFormat() < cluster.Format4 {
-		return false, nil
-	}
 	value, err := p.Encode(f.signer)
 	if err != nil {
 		return false, err

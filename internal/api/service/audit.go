@@ -9,7 +9,7 @@ import (
 
 // openAudit checks a question about history, and opens its page.
 func (s *Service) openAudit(c Caller, req *recantpb.AuditRequest) error {
-	if err := cmp.Or(c.checkFilter(req), s.checkTxn(req.Txn), openPageWith(s.deps.Signer.LastingSealer(), &req.Limit, &req.Cursor)); err != nil {
+	if err := cmp.Or(c.checkFilter(req), checkTxn(req.Txn), openPageWith(s.deps.Signer.LastingSealer(), &req.Limit, &req.Cursor)); err != nil {
 		return err
 	}
 	if len(req.Keys) == 0 {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
@@ -195,7 +196,7 @@ func TestAPeerNeedsTheClustersCertificate(t *testing.T) {
 	own := configOf(l)
 	for who, shown := range map[string]*tls.Certificate{"member": &own.Certificates[0], "none": {}, "another cluster's": &configOf(other).Certificates[0]} {
 		conn := must[*tls.Conn](t)(tls.Dial("tcp", l.Layout.Nodes[0].Peer, &tls.Config{
-			RootCAs: own.RootCAs, ServerName: l.Layout.Nodes[0].TLSName(), NextProtos: []string{"recant-call/4"},
+			RootCAs: own.RootCAs, ServerName: l.Layout.Nodes[0].TLSName(), NextProtos: []string{fmt.Sprint("recant-call/", format.Newest)},
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return shown, nil },
 		}))
 		// In TLS 1.3 the verdict comes with the first read. A member is sent gRPC's greeting.

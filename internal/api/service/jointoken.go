@@ -8,7 +8,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -23,15 +22,13 @@ type joinTokenRecord struct {
 	Expires time.Time `json:"expires"`
 	// MadeWith is absent from a record of format 1.
 	MadeWith *auth.Origin `json:"made_with,omitzero"`
-	// NotBefore, from format 4, keeps the token from lasting much longer if the time is set back.
+	// NotBefore keeps the token from lasting much longer if the time is set back.
 	NotBefore time.Time `json:"not_before,omitzero"`
 }
 
 func (s *Service) newJoinTokenRecord(now time.Time, ttl time.Duration, origin auth.Origin) joinTokenRecord {
 	record := joinTokenRecord{Expires: now.Add(ttl).Truncate(time.Second).UTC(), MadeWith: &origin}
-	if s.deps.Router.Layout().ActiveFormat() >= cluster.Format4 {
-		record.NotBefore = auth.NotBefore(record.Expires, ttl)
-	}
+	record.NotBefore = auth.NotBefore(record.Expires, ttl)
 	return record
 }
 

@@ -30,7 +30,7 @@ func (s *Service) CreateIndex(ctx context.Context, c Caller, req *recantpb.Creat
 		if err := cmp.Or(
 			checkIndexName(req.Name), recantpb.CheckRequired("the prefix", req.Prefix, recantpb.MaxKeyBytes), c.checkReach(req.Prefix),
 			require(!recantpb.IsSystemKey(req.Prefix), "the system's records cannot be indexed"),
-			checkFieldName(req.Field), checkReason(req.Reason), s.checkFormat3("indexes"),
+			checkFieldName(req.Field), checkReason(req.Reason),
 		); err != nil {
 			return nil, err
 		}
@@ -86,11 +86,6 @@ func checkFieldName(name string) error {
 
 // checkLookup checks a declared lookup, and gives its values their usual spelling.
 func (c Caller) checkLookup(scan *recantpb.ScanRange) error {
-	if c.service != nil {
-		if err := c.service.checkFormat3("lookups"); err != nil {
-			return err
-		}
-	}
 	return cmp.Or(
 		c.checkRange(scan.Prefix, scan.After, ""), checkBound("through", scan.Through, scan.Prefix),
 		checkFieldName(scan.Field), fieldrange.Normalize(scan, false),

@@ -14,7 +14,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -55,7 +54,7 @@ func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write) {
 	if len(writes) == 0 {
 		return
 	}
-	now, shared := s.deps.Signer.Now(), s.ShareDebts != nil && s.deps.Router.Layout().ActiveFormat() >= cluster.Format4
+	now, shared := s.deps.Signer.Now(), s.ShareDebts != nil
 	var debts []debt
 	for _, w := range writes {
 		late := &recantpb.Write{Op: w.Op, Key: w.Key, Value: w.Value, Actor: w.Actor, Overwrite: w.Overwrite, IdempotencyKey: w.IdempotencyKey}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -20,7 +19,6 @@ func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.
 			recantpb.CheckRequired("the prefix", req.Prefix, recantpb.MaxKeyBytes), c.checkUnlimited("adding a partition"), checkReason(req.Reason),
 			require(!recantpb.IsSystemKey(req.Prefix), "the system's keys cannot be partitioned"),
 			require(!strings.Contains(req.Prefix, "}"), `the prefix must end before the braced part, as "policy/" does for "policy/{c42}/7"`),
-			s.checkCanPartition(req.Prefix),
 		); err != nil {
 			return nil, err
 		}
@@ -36,13 +34,6 @@ func (s *Service) DeclarePartition(ctx context.Context, c Caller, req *recantpb.
 	})
 }
 
-// checkCanPartition requires that every node can have requests' outcomes follow their keys.
-func (s *Service) checkCanPartition(prefix string) error {
-	layout := s.deps.Router.Layout()
-	return require(layout.ActiveFormat() >= cluster.Format4 || layout.Partitions.Cover(prefix),
-		"new partitions need the upgrade to be finished; an operator does that with `recant cluster finalize`")
-}
-
 // ListPartitions returns the partitioned prefixes.
 func (s *Service) ListPartitions(ctx context.Context, c Caller, _ *recantpb.ListPartitionsRequest) (*recantpb.PartitionList, error) {
 	return serve(ctx, s, c, rule{name: "list_partitions"}, func() (*recantpb.PartitionList, error) {
@@ -56,11 +47,4 @@ func (c Caller) partitionsInReach(all []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(prefix string) bool {
 		return c.checkReach(prefix) != nil && !slices.ContainsFunc(c.claims.Prefixes, func(own string) bool { return strings.HasPrefix(own, prefix) })
 	})
-}
-
-func (s *Service) checkFormat3(what string) error {
-	if s.deps.Router.Layout().ActiveFormat() < cluster.Format3 {
-		return recantpb.Invalidf("%s need the upgrade to be finished; an operator does that with `recant cluster finalize`", what)
-	}
-	return nil
 }

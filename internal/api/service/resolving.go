@@ -83,7 +83,7 @@ func (r resolving) with(place int, unit *recantpb.TransactRequest) resolving {
 // examine gives the items their findings, or refuses them.
 func (s *Service) examine(ctx context.Context, c Caller, items resolving, b *batch) {
 	for n, one := range items {
-		err := cmp.Or(s.checkFormat3("writes with resolves"), checkCount("rollbacks in resolves", n+1, maxRollbacksInBatch))
+		err := checkCount("rollbacks in resolves", n+1, maxRollbacksInBatch)
 		if err == nil {
 			err = s.deps.Rollbacks.ExamineWrites(ctx, c.author(), one.id, one.units, c.claims.Has(auth.Writer))
 		}

@@ -126,9 +126,6 @@ func (s *Service) ListConflicts(ctx context.Context, c Caller, req *recantpb.Lis
 	}
 	return serve(ctx, s, c, who, func() (*recantpb.ListConflictsResponse, error) {
 		err := cmp.Or(checkRollbackID(req.Id), checkConflictFilter(req.Filter()), s.openPage(&req.Limit, &req.Cursor))
-		if err == nil && req.Values {
-			err = s.checkFormat3("lists of conflicts with values")
-		}
 		if err == nil && (req.Prefix != "" || len(req.Actors)+len(req.Fields) > 0) {
 			// Whether such a list has a further page would tell of keys outside.
 			err = c.checkReach(req.Prefix)

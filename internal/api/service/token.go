@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -77,10 +76,10 @@ func (c Caller) grantOf(req *recantpb.IssueTokenRequest) (auth.Grant, error) {
 	return auth.Grant{Subject: req.Subject, Roles: roles, Prefixes: req.Prefixes, TTL: ttl, By: c.claims}, err
 }
 
-// CheckAllKeysMeant holds a gRPC request to its recantpb.AllKeysHeader. The tools of earlier releases send none, and are let be until the upgrade is finalized.
+// CheckAllKeysMeant holds a gRPC request to its recantpb.AllKeysHeader.
 func (s *Service) CheckAllKeysMeant(req any, header []string) error {
 	grants := recantpb.GrantsOfAllKeys(req)
-	if grants == 0 || slices.Equal(header, []string{strconv.Itoa(grants)}) || s.deps.Router.Layout().ActiveFormat() < cluster.Format4 {
+	if grants == 0 || slices.Equal(header, []string{strconv.Itoa(grants)}) {
 		return nil
 	}
 	return recantpb.Invalidf("a token or a rule with no prefixes reaches every key, and the request has %d. If that is meant, send the metadata \"%s: %[1]d\", "+

@@ -82,7 +82,7 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 	for _, t := range req.Transactions {
 		writes = append(writes, t.Writes...)
 	}
-	if err := cmp.Or(s.checkFormat3("transactions"), checkCount("transactions", len(req.Transactions), recantpb.MaxBatchItems), checkBatch(writes)); err != nil {
+	if err := cmp.Or(checkCount("transactions", len(req.Transactions), recantpb.MaxBatchItems), checkBatch(writes)); err != nil {
 		return err
 	}
 	for _, t := range req.Transactions {
@@ -162,10 +162,10 @@ func forKey(key string, err error) error {
 }
 
 // checkTxn checks the transaction that a filter names, if any.
-func (s *Service) checkTxn(text string) error {
+func checkTxn(text string) error {
 	if text == "" {
 		return nil
 	}
 	_, err := change.ParseTxnID(text)
-	return cmp.Or(err, s.checkFormat3("transactions"))
+	return err
 }

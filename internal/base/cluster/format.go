@@ -12,16 +12,6 @@ import (
 // Format numbers a generation of all that nodes store and send to each other.
 type Format = format.Number
 
-// FirstRolling is the first format that was chosen in this way. Builds read what format 1 stored, but
-// neither write nor speak it.
-const FirstRolling Format = 2
-
-// Format3 has all that nodes store and send which release 0.2.0 does not know.
-const Format3 Format = 3
-
-// Format4 has all that nodes store and send which release 0.3.0 does not know.
-const Format4 Format = 4
-
 // Formats is a range of formats, both ends included.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -39,7 +29,7 @@ func (r Formats) String() string {
 }
 
 // Supported are the formats in which this build can take part.
-var Supported = Formats{Oldest: FirstRolling, Newest: format.Newest}
+var Supported = Formats{Oldest: format.Previous, Newest: format.Newest}
 
 // Release names this build. Go stamps a build with its tag, or else with its commit's date and hash.
 func Release() string {
@@ -58,7 +48,7 @@ func CheckReadable(what string, f Format) error {
 }
 
 // ActiveFormat returns the format that nodes write.
-func (l *Layout) ActiveFormat() Format { return max(l.Format, FirstRolling) }
+func (l *Layout) ActiveFormat() Format { return max(l.Format, format.Previous) }
 
 // Has reports whether nodes may write and send a feature. Once true, it stays so.
 func (l *Layout) Has(f format.Feature) bool { return l.ActiveFormat().Has(f) }

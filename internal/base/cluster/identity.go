@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -46,8 +47,8 @@ type Identity struct {
 	TokenKey ed25519.PrivateKey `json:"token_key"`
 	// EvidenceKeys is empty until the authority is first replaced. Read it with EvidenceSeeds.
 	EvidenceKeys [][]byte `json:"evidence_keys,omitempty"`
-	// Reseal is set only in a node that joined during its grace.
-	Reseal Reseal `json:"reseal,omitzero"`
+	// Reseal may have been set by release 0.4.0, and no longer means anything.
+	Reseal json.RawMessage `json:"reseal,omitempty"`
 }
 
 // NewIdentities creates a certificate authority and returns an identity for each node, in order.

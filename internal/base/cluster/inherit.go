@@ -8,7 +8,7 @@ func (l *Layout) Inherit(gaps []Gap) {
 
 // ReserveInheritedEpochs keeps a restored cluster's recoveries from taking the numbers that its history uses, unless it has had one already.
 func (l *Layout) ReserveInheritedEpochs() {
-	if len(l.Recoveries) == 0 && l.ActiveFormat() >= Format4 {
+	if len(l.Recoveries) == 0 {
 		for _, gap := range l.Gaps[:l.InheritedGaps] {
 			l.InheritedEpochs = max(l.InheritedEpochs, gap.Epoch)
 		}

@@ -216,7 +216,7 @@ func (l *Layout) GroupOf(key string) GroupID {
 
 // EndDeclaration gives a draft the partitions that the groups have agreed on.
 func (l *Layout) EndDeclaration(agreed recantpb.Partitions, now hlc.Timestamp) {
-	if prefix := l.Declaring.Prefix; slices.Contains(agreed, prefix) && l.ActiveFormat() >= Format4 {
+	if prefix := l.Declaring.Prefix; slices.Contains(agreed, prefix) {
 		dates := map[string]hlc.Timestamp{prefix: now}
 		maps.Copy(dates, l.PartitionedAt)
 		l.PartitionedAt = dates

@@ -17,5 +17,18 @@ const (
 	Newest Number = 5
 )
 
+// Framing is the number at the start of the log's frames, manifests and copies, whose own form has not changed since.
+const Framing Number = 2
+
+// What stored data may lack. Only its readers ask for these.
+const (
+	// Checksums are in a node's identity.
+	Checksums Feature = 2
+	// PackedBlocks are in fragments.
+	PackedBlocks Feature = 3
+	// Lineage is what a split leaves to its new groups of their ancestors.
+	Lineage Feature = 3
+)
+
 // Has reports whether a feature may be written and sent in this format.
 func (n Number) Has(f Feature) bool { return n >= Number(f) }

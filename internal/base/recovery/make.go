@@ -75,9 +75,7 @@ func Make(order Order, reports []Report) (*Plan, error) {
 		}
 	}
 	for _, g := range unconfirmed {
-		if p.Layout.ActiveFormat() >= cluster.Format4 {
-			p.Layout.LogEnds = append(slices.Clip(p.Layout.LogEnds), p.GapOf(g))
-		}
+		p.Layout.LogEnds = append(slices.Clip(p.Layout.LogEnds), p.GapOf(g))
 	}
 	return p, nil
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 )
 
 // restored returns the reports of a cluster whose backup had two recoveries with gaps, and that has now lost two disks.
@@ -29,11 +30,11 @@ func TestAnInheritedGapDoesNotSayWhereHistoriesParted(t *testing.T) {
 	equal(t, PartedAt(p.Layout, 0), p.Layout.LastRecovery().At)
 }
 
-func TestEveryNodeHearsOfTheEpochsThatAFinalizeReserves(t *testing.T) {
+func TestEveryNodeHearsOfTheEpochsThatAnUpgradeReserves(t *testing.T) {
 	old := restored()[0].Layout
-	old.InheritedEpochs, old.Format = 0, cluster.Format3
+	old.InheritedEpochs, old.Format = 0, 3
 	finalized, err := old.Amend(func(draft *cluster.Layout) error {
-		draft.Format = cluster.Format4
+		draft.Format = format.Previous
 		draft.ReserveInheritedEpochs()
 		return nil
 	})
@@ -49,11 +50,11 @@ func TestEveryNodeHearsOfTheEpochsThatAFinalizeReserves(t *testing.T) {
 
 func TestARecoveryFinalizesAnUpgradeAndLosesNothingOnMixedBuilds(t *testing.T) {
 	reports := restored()
-	reports[0].Layout.InheritedEpochs, reports[0].Layout.Format = 0, cluster.Format3
-	reports[0].NewestFormat, reports[1].NewestFormat = cluster.Format4, cluster.Format4
+	reports[0].Layout.InheritedEpochs, reports[0].Layout.Format = 0, 3
+	reports[0].NewestFormat, reports[1].NewestFormat = format.Newest, format.Newest
 	if _, err := Make(Order{}, reports); err == nil {
 		t.Error("a plan with a gap lists a node of the last release")
 	}
 	p := mustMake(t, reports[:2]...)
-	equal(t, []uint64{uint64(p.Layout.Format), p.Epoch().Number()}, []uint64{4, 3})
+	equal(t, []uint64{uint64(p.Layout.Format), p.Epoch().Number()}, []uint64{uint64(format.Newest), 3})
 }

@@ -16,10 +16,10 @@ func (s *survey) nextLayout(lines []*line, groups []Group) (*cluster.Layout, err
 		}
 	}
 	next.Version = max(next.Version, newestLayout(s.reports).Version) + 1
-	if next.Format = max(next.Format, cluster.Format3); len(s.onEarlierBuilds()) == 0 && s.reports[0].NewestFormat > next.Format {
-		next.Format = s.reports[0].NewestFormat
-		next.ReserveInheritedEpochs()
+	if next.Format = next.ActiveFormat(); len(s.onEarlierBuilds()) == 0 {
+		next.Format = max(next.Format, s.reports[0].NewestFormat)
 	}
+	next.ReserveInheritedEpochs()
 	next.Nodes, next.Groups, next.Dividing = slices.Clone(next.Nodes), slices.Clone(next.Groups), nil
 	next.Moves, next.Placed = map[cluster.GroupID]cluster.Move{}, map[cluster.GroupID]uint64{cluster.ControlGroup: next.Version}
 	for i, n := range next.Nodes {
@@ -113,9 +113,6 @@ func (s *survey) onEarlierBuilds() (nodes []cluster.NodeID) {
 func (s *survey) whyOthersCannot() (why string) {
 	if len(s.fenced) > 0 {
 		why = ". A fenced node (" + s.names(s.fenced...) + ") counts once it is started with its data folder moved aside"
-	}
-	if s.layout.ActiveFormat() < cluster.Format3 {
-		why += ". A node on the last release counts once it is upgraded"
 	}
 	return why
 }

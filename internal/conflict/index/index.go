@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -60,8 +59,6 @@ type state struct {
 	hurry    *hurry
 	profiles review.Cache
 	heads    review.Heads
-	// metFormat4 says that some trace's driver knows of that format, which this node may yet have to hear of.
-	metFormat4 atomic.Bool
 	// goals has what marker.goal has found, by rollback.
 	goals         sync.Map
 	goalsRecalled atomic.Bool
@@ -90,13 +87,7 @@ func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *r
 
 // MarksFor returns what a real pass tells of its conflicts, in a group that this node leads.
 func (s *Index) MarksFor(lead *term.Term, p *pb.Pass) trace.Marks {
-	st := s.states.In(lead)
-	if p.GetRepairs() {
-		st.metFormat4.Store(true)
-	}
-	return marker{st, s.budget, p.GetId(), p.GetRepairs(), func() bool {
-		return !p.GetRepairs() && (st.metFormat4.Load() || s.rt.Layout().ActiveFormat() >= cluster.Format4)
-	}}
+	return marker{s.states.In(lead), s.budget, p.GetId(), p.GetRepairs()}
 }
 
 type marker struct {
@@ -104,9 +95,10 @@ type marker struct {
 	budget  *budget.Budget
 	id      string
 	repairs bool
-	// superseded reports whether the trace goes by rules that no longer hold, as for a job that was reviewed by those.
-	superseded func() bool
 }
+
+// superseded reports whether the trace goes by rules that no longer hold, as for a job that was reviewed by those.
+func (m marker) superseded() bool { return !m.repairs && !table.AsBeforeFormat4 }
 
 // Expect notes how far a new leader must read the index.
 func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {

@@ -32,9 +32,6 @@ func New(rt *route.Router, b *budget.Budget, indexes *index.Index, history *look
 	return f
 }
 
-// Possible reports whether the cluster can have had a transaction.
-func (f *Finder) Possible() bool { return f.rt.Layout().ActiveFormat() >= cluster.Format3 }
-
 // Source returns one that asks as in a request, whose scope has been traced. knownLarge may be nil.
 func (f *Finder) Source(like *pb.ExamineRequest, knownLarge func(key string) bool) Source {
 	return source{f, f.lookup, like, knownLarge}
@@ -72,7 +69,6 @@ type examiner struct {
 	*index.View
 	req                    *pb.ExamineRequest
 	membersLeft, bytesLeft int
-	format                 cluster.Format
 }
 
 func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.ExamineRequest) (*pb.ExamineResponse, error) {
@@ -91,7 +87,7 @@ func (f *Finder) handleExamine(ctx context.Context, r *replica.Replica, req *pb.
 		return resp, err
 	}
 	view, err := f.index.Open(ctx, r, req.GetScope(), job)
-	x := &examiner{view, req, maxMembers, int(req.GetDraftBytes()), f.rt.Layout().ActiveFormat()}
+	x := &examiner{view, req, maxMembers, int(req.GetDraftBytes())}
 	for _, e := range resp.Keys {
 		if err == nil {
 			err = x.examine(e)

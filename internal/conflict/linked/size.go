@@ -1,7 +1,6 @@
 package linked
 
 import (
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -19,9 +18,6 @@ func sizeOf(e *pb.Examined) footprint.Size {
 
 // foresee gives a review the size of a key's resolve. It may go without, as it needs less of the archive than a resolve does.
 func (x *examiner) foresee(e *pb.Examined, c review.Case) {
-	if x.format < cluster.Format4 {
-		return
-	}
 	if d, _, err := x.Draft(c, x.req.GetAction(), nil, false); err == nil {
 		e.OldBytes, e.NewBytes = d.GetBytes()-uint32(len(d.GetValue())), uint32(len(d.GetValue()))
 		e.IndexBytes, _ = x.indexBytes(e.GetKey(), d)
@@ -30,7 +26,7 @@ func (x *examiner) foresee(e *pb.Examined, c review.Case) {
 
 // indexBytes returns the size of the rows that a draft would write in indexes.
 func (x *examiner) indexBytes(key string, d *pb.Draft) (uint32, error) {
-	if x.format < cluster.Format4 || d.GetBytes() == 0 || !x.Group.Indexed(key) {
+	if d.GetBytes() == 0 || !x.Group.Indexed(key) {
 		return 0, nil
 	}
 	current, err := x.Value(hlc.Timestamp(d.GetReplaces()))

@@ -93,7 +93,7 @@ const linkedBytes = 256 << 10
 
 // addLinked tells of the conflicts that would be settled with one.
 func (s *Lists) addLinked(ctx context.Context, scope *pb.Scope, d *recantpb.ConflictDetail) error {
-	if !s.linked.Possible() || d.GetConflict().GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN {
+	if d.GetConflict().GetState() != recantpb.ConflictState_CONFLICT_STATE_OPEN {
 		return nil
 	}
 	like := &pb.ExamineRequest{Scope: scope, Action: recantpb.ResolveAction_RESOLVE_ACTION_RESTORE, Purpose: pb.ExamineRequest_REVIEW}
@@ -116,7 +116,7 @@ func (s *Lists) addLinked(ctx context.Context, scope *pb.Scope, d *recantpb.Conf
 
 // judgeMerge withdraws the offer of a merge that linked conflicts stand in the way of. The merged value stays, for a merge alone.
 func (s *Lists) judgeMerge(ctx context.Context, scope *pb.Scope, d *recantpb.ConflictDetail) {
-	if !s.linked.Possible() || d.GetNoMerge() != "" {
+	if d.GetNoMerge() != "" {
 		return
 	}
 	var err error

@@ -23,7 +23,7 @@ const orAlone = "set alone (--alone) to settle only this key, after which record
 // The rollback ended at a version, and within has the caller's prefixes.
 func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, scope *pb.Scope, ended hlc.Timestamp, within []string) (*linked.Set, error) {
 	asked, detail := req.GetResolve(), req.GetDetail()
-	if asked.GetAlone() || !s.linked.Possible() || detail.GetEntry().GetConflict().GetState() != open {
+	if asked.GetAlone() || detail.GetEntry().GetConflict().GetState() != open {
 		return nil, nil
 	}
 	action := asked.GetAction()

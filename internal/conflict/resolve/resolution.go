@@ -133,13 +133,8 @@ func (s *Resolver) CreateResolution(ctx context.Context, by records.Author, req 
 	if err != nil {
 		return nil, system.BeforeWriting(err)
 	}
-	switch possible := s.linked.Possible(); {
-	case possible && req.GetAlone():
-		j.Alone = true
-	case possible:
+	if j.Alone = req.GetAlone(); !j.Alone {
 		j.Together, j.Within = true, by.Prefixes
-	case req.GetFilter().GetKind() == recantpb.ConflictKind_CONFLICT_KIND_LINKED: // nodes of format 2 could not read the record
-		return nil, recantpb.Invalidf("no conflict is linked until the upgrade is finished; an operator does that with `recant cluster finalize`")
 	}
 	if by.IdempotencyKey != "" {
 		if first, err := s.firstResolution(ctx, by, j); err == nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
@@ -81,9 +80,6 @@ func outcomeID(requestID uint64) uint64 { return requestID | 1 }
 // lookUp gives a request its key's entry in the conflict list as of now, and returns its linkedSet.
 func (s *Resolver) lookUp(ctx context.Context, by records.Author, one *pb.ResolveOneRequest) (*linked.Set, error) {
 	req := one.GetResolve()
-	if !s.linked.Possible() { // nodes of format 2 would refuse these
-		req.Others, req.AsOf, req.Alone = 0, 0, false
-	}
 	rec, scope, err := s.traceToNow(ctx, req.GetId(), by.After)
 	if err != nil {
 		return nil, err
@@ -313,9 +309,9 @@ func (r *resolve) write(w *store.Writer, c *change.Change) error {
 		content.Delta = delta.Delta{}
 	}
 	err := gate.Of(w).Append(c, content)
-	if err == nil && w.Format() >= cluster.Format4 && r.GetReadsOnLine() {
+	if err == nil && r.GetReadsOnLine() && !table.AsBeforeFormat4 {
 		table.NoteResolveOnLine(w, c, hlc.Timestamp(r.GetSameAs()))
-	} else if err == nil && w.Format() >= cluster.Format3 {
+	} else if err == nil {
 		table.NoteResolve(w, c)
 	}
 	return err

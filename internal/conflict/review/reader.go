@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -27,7 +26,6 @@ type Reader struct {
 
 	rollbacks *record.Store
 	goesBack  map[string]bool
-	format    cluster.Format
 	past      *store.Past
 	buffers   *Buffers
 	memory    *admit.Buffers
@@ -37,7 +35,7 @@ type Reader struct {
 func NewReader(ctx context.Context, job *budget.Job, rt *route.Router, rollbacks *record.Store, r *replica.Replica, targets *pb.Targets) (Reader, error) {
 	g := r.Store()
 	set, err := target.SetIn(ctx, rt, r, targets)
-	return Reader{ctx, job, g, set, rollbacks, map[string]bool{}, rt.Layout().ActiveFormat(), g.Past(), new(Buffers), &admit.Buffers{Meter: admit.MeterOf(ctx)}}, err
+	return Reader{ctx, job, g, set, rollbacks, map[string]bool{}, g.Past(), new(Buffers), &admit.Buffers{Meter: admit.MeterOf(ctx)}}, err
 }
 
 // Change implements History.

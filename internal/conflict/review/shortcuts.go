@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
@@ -50,7 +49,7 @@ func (e Reader) sourcesOf(key string, resolve link) (table.Sources, error) {
 
 // noteSources says in a draft what later reviews will want to know of its reads. One of those has its value at hand.
 func (e Reader) noteSources(d *pb.Draft, l *line, onset, atHand hlc.Timestamp, value []byte) {
-	if e.format < cluster.Format4 || l == nil || !l.holds(onset) || !e.isPlainLine(l, onset) {
+	if l == nil || !l.holds(onset) || !e.isPlainLine(l, onset) {
 		return
 	}
 	for _, read := range slices.Sorted(slices.Values(d.GetReads())) {

@@ -68,9 +68,9 @@ func (k *Keeper) Compare(ctx context.Context, reports []recovery.Report) error {
 // checkDriver refuses a plan that an earlier build makes, as that may lose writes on mixed builds.
 //
 // A driver compares just the nodes that its plan lists, both before it freezes them and before it commits. To refuse it a report
-// would have this node left out and fenced. Release 0.3.0 takes no request with a new field, so the nonce has the driver's newest format.
+// would have this node left out and fenced. The nonce has the driver's newest format.
 func (k *Keeper) checkDriver(driver cluster.Node, compare request) error {
-	if compare.Nonce >= uint64(cluster.Format4) {
+	if compare.Nonce >= uint64(cluster.Supported.Newest) {
 		return nil
 	}
 	return recantpb.Invalidf("%s runs an earlier release, so it cannot lead this recovery; ask %s, or upgrade %[1]s", driver.Name, k.Layout().Node(k.Host.Self).Name)

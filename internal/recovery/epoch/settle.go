@@ -120,8 +120,7 @@ func (d *Due) salvage(ctx context.Context, data Data) (kept string, _ error) {
 	switch {
 	case slices.ContainsFunc(found, func(s surplus) bool { return s.committed }):
 		kept = "it holds committed writes that the cluster lacks, which are in " + path + orders
-	case orders != "" || d.into.Layout.Node(data.Self.ID).State == cluster.Removed ||
-		d.into.Layout.ActiveFormat() < cluster.Format3: // nothing else would tell an operator
+	case orders != "" || d.into.Layout.Node(data.Self.ID).State == cluster.Removed: // nothing else would tell an operator
 		kept = "it holds writes that may have been acknowledged, and that the cluster lacks, which are in " + path + orders
 	}
 	return kept, err

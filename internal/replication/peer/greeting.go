@@ -87,7 +87,7 @@ type Standby struct {
 func (s Standby) Serve(ctx context.Context, listener net.Listener) {
 	config := forPeers(s.TLS)
 	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
-	config.NextProtos = memberProtocols(cluster.FirstRolling, "") // to refuse one would say that this build is unfit
+	config.NextProtos = memberProtocols(cluster.Supported.Oldest, "") // to refuse one would say that this build is unfit
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })

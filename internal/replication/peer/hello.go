@@ -54,7 +54,7 @@ func (t *Transport) sendHello(l *link) {
 		Reading:       encodeReading(t.agreement.ReadingFor(hlc.NodeID(l.node.ID))),
 		LayoutVersion: t.View.Layout().Version, Needed: l.needed.Load(),
 		RoundTrips: speed.GetRoundTrips(), Sync: speed.GetSync(),
-		Hung: t.hangs != nil && t.hangs() && t.View.Layout().ActiveFormat() >= cluster.Format4,
+		Hung: t.hangs != nil && t.hangs(),
 	}))
 }
 

@@ -39,7 +39,6 @@ func (r *Replica) wordOnOthers() uint64 {
 		others = []cluster.NodeID{cluster.NodeID(m.Away)}
 	}
 	switch {
-	case h.Layout().ActiveFormat() < cluster.Format3:
 	case slices.ContainsFunc(others, func(id cluster.NodeID) bool { return h.ticks > h.heardTick[id]+awayTicks }):
 		return saysMissesOne
 	case !slices.ContainsFunc(others, func(id cluster.NodeID) bool { return !h.present(id) }):
@@ -53,11 +52,8 @@ func (r *Replica) anyVoterSays(what uint64) bool {
 }
 
 // maySetAside leaves out five replicas of a shard, which are chosen so that any three serve. Nobody chooses the control group's size.
-func (r *Replica) maySetAside(layout *cluster.Layout) bool {
+func (r *Replica) maySetAside() bool {
 	m := r.members()
-	if _, moving := layout.Moves[r.id]; layout.ActiveFormat() < cluster.Format4 {
-		return len(m.Voters) == 3 && !moving
-	}
 	return len(m.Voters) == 3 || len(m.Voters) == 5 && r.id == cluster.ControlGroup
 }
 
@@ -66,7 +62,7 @@ func (r *Replica) setAsideIfAway(l *leadership, layout *cluster.Layout) bool {
 	h, m := r.host, r.members()
 	absent := slices.DeleteFunc(m.Staying(), func(id cluster.NodeID) bool { return !h.absent(id) })
 	stays := func(id cluster.NodeID) bool { return id == h.Self || r.isWhole(id) && !h.absent(id) }
-	due := len(absent) > 0 && r.maySetAside(layout) && m.HasQuorum(stays) && r.anyVoterSays(saysMissesOne) &&
+	due := len(absent) > 0 && r.maySetAside() && m.HasQuorum(stays) && r.anyVoterSays(saysMissesOne) &&
 		!slices.ContainsFunc(cluster.Without(m.Staying(), absent...), func(id cluster.NodeID) bool { return r.wordOf(id)&saysHearsAll != 0 })
 	if due {
 		longest := slices.MinFunc(absent, func(a, b cluster.NodeID) int { return h.heardTick[a] - h.heardTick[b] })

@@ -32,7 +32,6 @@ func (f facts) Holds(id restart.EntryID) bool    { return f.r.log.holds(id) }
 func (f facts) LastCommitted() restart.EntryID   { return f.r.committed() }
 func (f facts) Leaderless() bool                 { return f.r.raft != nil && !f.r.Following() }
 func (f facts) LayoutConfirmed() bool            { return f.r.host.layoutConfirmed() }
-func (f facts) Format() cluster.Format           { return f.r.host.Layout().ActiveFormat() }
 func (f facts) Silent(node cluster.NodeID) bool  { return !f.r.host.mayAnswer(node) }
 func (f facts) Running(node cluster.NodeID) bool { return f.r.host.Peers.Running(node) }
 

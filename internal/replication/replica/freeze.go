@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -152,9 +151,6 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 	}
 	if settled := r.store.Settled(locks.Scope{}); settled < o.Stamp {
 		o.Locked = settled
-	}
-	if r.host.Layout().ActiveFormat() < cluster.Format4 {
-		o.Firm, o.Stamp, o.Locked = recovery.Entry{}, cmp.Or(o.Locked, o.Stamp), 0
 	}
 	if m := r.members(); m.GetVersion() > 0 {
 		o.Logged = append(o.Logged, outlineOf(m.Membership))

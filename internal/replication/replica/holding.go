@@ -72,7 +72,7 @@ func (h *Host) addReplica(id cluster.GroupID, logged *wal.Group) *Replica {
 	if logged == nil {
 		logged = wal.Unknown()
 		if last, ok := h.tombstones[id]; ok {
-			logged.State = last.Logged(0, h.Layout().ActiveFormat())
+			logged.State = last.Logged(0)
 		} else if state := h.inheritedState(id); state != nil {
 			logged.State = state
 		}
@@ -159,7 +159,7 @@ func (h *Host) drop(ctx context.Context, r *Replica, layout *cluster.Layout) err
 		r.voter.Doubtful, r.voter.Committed = true, restart.EntryID{}
 		h.hold(r.id, nil)
 		h.tombstones[r.id] = r.voter.Record
-		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.Logged(0, layout.ActiveFormat())}
+		tombstone := &wire.LogRecord{Group: uint32(r.id), Clear: true, State: r.voter.Logged(0)}
 		tombstone.State.Dropped = true
 		h.journal.queue.put(journalItem{record: tombstone, then: func() { close(buried) }})
 		r.stopFetching()

@@ -100,7 +100,7 @@ func (r *Replica) persist(record *wire.LogRecord, responses []*raftpb.Message) {
 	}
 	if record != nil {
 		r.voter.Committed, r.loggedTick = r.committed(), r.host.ticks
-		record.Group, record.State = uint32(r.id), r.voter.Logged(r.log.end().Index, r.host.Layout().ActiveFormat())
+		record.Group, record.State = uint32(r.id), r.voter.Logged(r.log.end().Index)
 	}
 	r.unsynced.Add(1)
 	r.host.journal.queue.leave(journalItem{record: record, only: r, then: func() {

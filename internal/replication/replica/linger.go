@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // On many nodes, a job's batch has only a few changes for each group, and each such part would cost three syncs. So those
@@ -29,7 +27,7 @@ type lingering struct {
 
 func (h *Host) lingers(priority Priority) bool {
 	layout := h.Layout()
-	return priority == Scattered && min(len(layout.Nodes), len(layout.Groups)) >= lingerNodes && layout.ActiveFormat() >= cluster.Format3
+	return priority == Scattered && min(len(layout.Nodes), len(layout.Groups)) >= lingerNodes
 }
 
 // untilNext returns the wait for the next multiple of a period, on the agreed time.

@@ -54,7 +54,7 @@ func (m *Machine) answerCensus(from cluster.NodeID, q *wire.LogEnd) {
 	end := m.config.Raft.End()
 	m.send(Message{Peer: from, Answer: true, Census: &wire.LogEnd{
 		Group: q.Group, Nonce: q.Nonce, Term: end.Term, Index: end.Index, Incarnations: []byte(m.Incarnations), Known: m.Known, Pending: m.pending(),
-		Lost: m.Lost && m.config.Cluster.Format() >= cluster.Format3,
+		Lost: m.Lost,
 	}})
 }
 

@@ -37,7 +37,6 @@ type Cluster interface {
 	Placement() Placement
 	// LayoutConfirmed reports whether most of the control group's nodes have known of no newer layout, at some time since this node started.
 	LayoutConfirmed() bool
-	Format() cluster.Format
 	// Silent reports whether a node has stopped answering, and Running whether it is known to be up. It may be neither.
 	Silent(cluster.NodeID) bool
 	Running(cluster.NodeID) bool

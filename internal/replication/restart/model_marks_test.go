@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -22,7 +21,7 @@ func logOn(t *testing.T, files, marks vfs.FS, disks ...modelDisk) (lost bool) {
 		t.Fatal(err)
 	}
 	for _, disk := range disks {
-		record := &wire.LogRecord{Clear: true, State: disk.Logged(disk.log.end().Index, cluster.Supported.Newest)}
+		record := &wire.LogRecord{Clear: true, State: disk.Logged(disk.log.end().Index)}
 		for i, e := range disk.log {
 			record.Entries = append(record.Entries, &wire.LogEntry{Term: e.term, Index: uint64(i + 1)})
 		}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
@@ -70,7 +69,7 @@ func runMix(s setup, seed uint64) *model {
 
 func TestNoMixOfDisksLosesAnEntryUnlessMostAreOldUnawares(t *testing.T) {
 	slow.Test(t)
-	for _, s := range []setup{{size: 3}, {size: 5}, {size: 3, away: true}, {size: 5, away: true}, {size: 3, format: cluster.Format3}} {
+	for _, s := range []setup{{size: 3}, {size: 5}, {size: 3, away: true}, {size: 5, away: true}} {
 		s.anyDiskIsLost, s.fewCannotTell = true, true
 		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,6 @@
 package restart
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -89,8 +88,6 @@ func (n *modelNode) Leaderless() bool            { return n.match == nil }
 func (n *modelNode) LayoutConfirmed() bool       { return true }
 func (n *modelNode) Silent(cluster.NodeID) bool  { return true }
 func (n *modelNode) Running(cluster.NodeID) bool { return false }
-
-func (n *modelNode) Format() cluster.Format { return cmp.Or(n.model.format, cluster.Supported.Newest) }
 
 func (m *model) start(n *modelNode, disk modelDisk) {
 	*n = modelNode{model: m, id: n.id, log: disk.log, saved: disk.Record}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
@@ -26,9 +25,7 @@ type setup struct {
 	// fewCannotTell adds a minority whose old disks may pass for reboots, or come with a stale mark.
 	fewCannotTell bool
 	// away has leaders set any voter aside, whether or not it is down, and reseat it at any time.
-	away bool
-	// format is the newest, unless it is set.
-	format  cluster.Format
+	away    bool
 	planted planted
 }
 
@@ -53,16 +50,15 @@ func TestTheModelKeepsEveryCommittedEntry(t *testing.T) {
 	slow.Test(t)
 	usual := []string{"commit", "change of voters", "joint change", "superseded", "old ack voided", "left doubt", "kept the term"}
 	for s, events := range map[setup][]string{
-		{size: 3}:                      usual,
-		{size: 5}:                      usual,
-		{size: 3, strands: true}:       {"floor lowered", "newcomer left out"},
-		{size: 5, strands: true}:       {"floor lowered"},
-		{size: 3, anyDiskIsLost: true}: {"commit", "most disks lost"},
-		{size: 3, anyDiskIsLost: true, format: cluster.FirstRolling}: {"commit", "most disks lost"},
-		{size: 5, anyDiskIsLost: true}:                               {"commit", "most disks lost"},
-		{size: 3, away: true}:                                        {"left doubt on one answer", "old disk left doubt on one answer", "reseated", "moved while one was away", "set aside during a move", "superseded"},
-		{size: 5, away: true}:                                        {"reseated", "moved while one was away", "superseded"},
-		{size: 3, away: true, anyDiskIsLost: true}:                   {"old disk left doubt on one answer", "most disks lost"},
+		{size: 3}:                                  usual,
+		{size: 5}:                                  usual,
+		{size: 3, strands: true}:                   {"floor lowered", "newcomer left out"},
+		{size: 5, strands: true}:                   {"floor lowered"},
+		{size: 3, anyDiskIsLost: true}:             {"commit", "most disks lost"},
+		{size: 5, anyDiskIsLost: true}:             {"commit", "most disks lost"},
+		{size: 3, away: true}:                      {"left doubt on one answer", "old disk left doubt on one answer", "reseated", "moved while one was away", "set aside during a move", "superseded"},
+		{size: 5, away: true}:                      {"reseated", "moved while one was away", "superseded"},
+		{size: 3, away: true, anyDiskIsLost: true}: {"old disk left doubt on one answer", "most disks lost"},
 	} {
 		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
 			t.Parallel()

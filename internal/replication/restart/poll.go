@@ -64,14 +64,12 @@ func (m *Machine) standing() *wire.Standing {
 		Known: m.Known, Pending: m.pending(), Term: m.Term, EndTerm: end.Term, EndIndex: end.Index,
 		Incarnations: []byte(m.Incarnations), Doubtful: m.Doubtful, Lost: m.Lost,
 	}
-	if m.config.Cluster.Format() >= cluster.Format4 {
-		firm := LaterOf(m.config.Raft.LastCommitted(), m.FirmFloor())
-		least := LaterOf(firm, m.leastFloor())
-		if m.Known.IsVoter(m.config.Self) {
-			least = LaterOf(least, m.config.Raft.End())
-		}
-		s.Firm, s.Least = &wire.EntryID{Term: firm.Term, Index: firm.Index}, &wire.EntryID{Term: least.Term, Index: least.Index}
+	firm := LaterOf(m.config.Raft.LastCommitted(), m.FirmFloor())
+	least := LaterOf(firm, m.leastFloor())
+	if m.Known.IsVoter(m.config.Self) {
+		least = LaterOf(least, m.config.Raft.End())
 	}
+	s.Firm, s.Least = &wire.EntryID{Term: firm.Term, Index: firm.Index}, &wire.EntryID{Term: least.Term, Index: least.Index}
 	return s
 }
 

@@ -3,7 +3,6 @@ package restart
 import (
 	"cmp"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -38,12 +37,12 @@ type Record struct {
 	Floor EntryID
 	// LeastFloor is the lowest that a census may bring the floor. Zero says that it cannot come down.
 	LeastFloor EntryID
-	// CommittedFloor is as much of the floor as is known to be committed. Zero stands for all of it.
+	// CommittedFloor is as much of the floor as is known to be r.CommittedFloor. Zero stands for all of it.
 	CommittedFloor EntryID
-	// Known is the newest membership that is known to be committed. It may be ahead of the log.
+	// Known is the newest membership that is known to be r.CommittedFloor. It may be ahead of the log.
 	Known        *wire.Membership
 	Incarnations Incarnations
-	// Committed is the last entry that is known to be committed. On disk it lags a little.
+	// Committed is the last entry that is known to be r.CommittedFloor. On disk it lags a little.
 	Committed EntryID
 }
 
@@ -62,15 +61,11 @@ func (r Record) FirmFloor() EntryID { return cmp.Or(r.CommittedFloor, r.Floor) }
 func (r Record) leastFloor() EntryID { return cmp.Or(r.LeastFloor, r.Floor) }
 
 // Logged returns the form in which a record is logged.
-func (r Record) Logged(lastIndex uint64, format cluster.Format) *wire.VoterState {
-	var least, committed EntryID
-	if format >= cluster.Format4 {
-		least, committed = r.LeastFloor, r.CommittedFloor
-	}
+func (r Record) Logged(lastIndex uint64) *wire.VoterState {
 	return &wire.VoterState{
 		Term: r.Term, Vote: r.Vote, LastIndex: lastIndex, Known: r.Known,
 		Doubtful: r.Doubtful, Lost: r.Lost, FloorTerm: r.Floor.Term, FloorIndex: r.Floor.Index, Incarnations: []byte(r.Incarnations),
-		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: least.Term, LeastFloorIndex: least.Index,
-		CommittedFloorTerm: committed.Term, CommittedFloorIndex: committed.Index,
+		CommittedTerm: r.Committed.Term, CommittedIndex: r.Committed.Index, LeastFloorTerm: r.LeastFloor.Term, LeastFloorIndex: r.LeastFloor.Index,
+		CommittedFloorTerm: r.CommittedFloor.Term, CommittedFloorIndex: r.CommittedFloor.Index,
 	}
 }

@@ -24,7 +24,6 @@ func (rt *Router) askLeaders(ctx context.Context, groups []cluster.GroupID, afte
 			for _, present := range layout.HeirsOf(g) {
 				req := &wire.StampRequest{}
 				switch r := rt.Replica(present.Group); {
-				case layout.ActiveFormat() < cluster.Format3:
 				case r == nil:
 					req.FindsWitness = findsWitnesses
 				case r.LeadTerm() == 0:

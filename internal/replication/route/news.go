@@ -14,10 +14,7 @@ import (
 
 // tell gives a call or a reply what its receiver must know before it acts on it.
 func (rt *Router) tell(b *wire.Bundle) {
-	b.Clock = uint64(rt.Clock().Latest())
-	if format := rt.Layout().ActiveFormat(); format >= cluster.Format4 {
-		b.Format = uint32(format)
-	}
+	b.Clock, b.Format = uint64(rt.Clock().Latest()), uint32(rt.Layout().ActiveFormat())
 }
 
 func (rt *Router) hear(b *wire.Bundle) {

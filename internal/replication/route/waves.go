@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -40,7 +39,7 @@ func (m *Method[Req, Resp]) Divided() *Method[Req, Resp] {
 // Shared says which requests all of a node's handlers unpack together. One that is for several of its groups travels, and
 // takes room, only once. It returns m.
 func (m *Method[Req, Resp]) Shared(shared func(Req) bool) *Method[Req, Resp] {
-	m.shared = func(req Req) bool { return shared(req) && m.router.Layout().ActiveFormat() >= cluster.Format3 }
+	m.shared = shared
 	return m
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
@@ -13,7 +14,7 @@ import (
 // A frame is a checksum, the body's length, the format version, and the body: a wire.LogFrame.
 // The checksum also covers the file's number, so what a reused file held before is never a frame.
 const (
-	formatVersion = byte(cluster.FirstRolling)
+	formatVersion = byte(format.Framing)
 	headerBytes   = 4 + 4 + 1
 )
 

@@ -96,7 +96,7 @@ func working[Resp any](ctx context.Context, s *Decider, r *replica.Replica, req 
 	s.decidedAt.Store(time.Now().UnixNano())
 	group := s.groups.In(lead)
 	return long(group).Do(ctx, lead.Ctx, lead, fmt.Sprint(table.PassRows(req.GetPass()), req.GetOrder(), call), func(ctx context.Context) (_ Resp, err error) {
-		w := &worker{group: group, replica: r, req: req, format: s.rt.Layout().ActiveFormat(), job: s.budget.Start(budget.Rollback, req.GetPass().GetId())}
+		w := &worker{group: group, replica: r, req: req, job: s.budget.Start(budget.Rollback, req.GetPass().GetId())}
 		defer w.job.Pause()
 		if w.set, err = group.setOf(ctx, s.rt, r, req.GetTargets()); err == nil {
 			w.tally, err = table.ReadTally(r.Store(), req.GetPass())

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
@@ -27,8 +26,7 @@ func (w *worker) measure(ctx context.Context, j *pb.Judged, t *tied, s swap) err
 	archived := s.restores != 0 && s.restores <= g.Floor()
 	// Only then does a revert touch its values, which bears on how many may share a commit.
 	laborious := !w.req.GetPass().GetDry() && (g.Indexed(t.GetKey()) || archived)
-	whole := w.format >= cluster.Format4 && (joined || ofUnit || laborious)
-	if !joined && !whole {
+	if !joined && !ofUnit && !laborious {
 		return nil
 	}
 	var replaced []byte
@@ -36,7 +34,7 @@ func (w *worker) measure(ctx context.Context, j *pb.Judged, t *tied, s swap) err
 	if joined {
 		j.Bytes = uint32(len(restored))
 	}
-	if whole && err == nil {
+	if err == nil {
 		replaced, err = g.Value(s.replaces)
 		j.Archived = archived
 		j.OldBytes, j.IndexBytes = uint32(len(replaced)+len(restored))-j.GetBytes(), uint32(g.Catalog().RowBytes(t.GetKey(), replaced, restored))
@@ -83,11 +81,11 @@ func workOf(reverts []*pb.Judged, size footprint.Size) int {
 // countLarge adds a key of a unit that is too large to a tally.
 func (w *worker) countLarge(tally *pb.Tally, t *tied) {
 	tally.InLargeUnits++
-	if w.format >= cluster.Format4 && t.GetUnit() != largeUnits && !isAmong(tally.GetLarge(), tally.GetBatch(), t.GetUnit()) {
+	if t.GetUnit() != largeUnits && !isAmong(tally.GetLarge(), tally.GetBatch(), t.GetUnit()) {
 		tally.Large = append(tally.Large, &pb.UnitOfBatch{Batch: tally.GetBatch(), Unit: t.GetUnit()})
 	}
 	shared := &pb.SharedKey{Key: t.GetKey(), UnitKeys: t.GetKeys(), Targets: t.targets}
-	if w.format >= cluster.Format4 && t.GetSeveral() && record.SharedKeyOf(shared).Beats(record.SharedKeyOf(tally.GetShared())) {
+	if t.GetSeveral() && record.SharedKeyOf(shared).Beats(record.SharedKeyOf(tally.GetShared())) {
 		tally.Shared = shared
 	}
 }

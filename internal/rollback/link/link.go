@@ -127,7 +127,7 @@ func (s *Linker) begin(home *replica.Replica, rec *record.Record) *linking {
 	layout := s.rt.Layout()
 	l := &linking{
 		Linker: s, rec: rec, targets: rec.Targets(), end: target.SetOf(rec.Targets()).End(), home: home, job: s.budget.Start(budget.Rollback, rec.ID),
-		savedAt: time.Now(), inMemory: layout.ActiveFormat() < cluster.Format4,
+		savedAt: time.Now(),
 	}
 	l.progress = progress{Origin: l.origin(), Found: *rec.Units, List: table.MemberRows(rec.ID, rand.Uint64()), Unread: []cursor{{Span: cluster.Span{Last: layout.Shards - 1}}}}
 	l.Found.First = hlc.Max

@@ -19,7 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// progress is how far linking has come. From format 4 on, the driver saves it in its own group, with the list of members
+// progress is how far linking has come. The driver saves it in its own group, with the list of members
 // that it has gathered. So a new driver goes on from there, as does the same one after a split or a pause.
 type progress struct {
 	// Origin names the history that it is true of. A recovery or a restore may have lost members, or groups' rows.

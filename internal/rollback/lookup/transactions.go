@@ -86,9 +86,6 @@ func (s *Lookup) handleMembersOf(ctx context.Context, r *replica.Replica, req *p
 
 // StoredBy returns a moment that is not in the future or, if it is later, the last version of any change that the moment shows.
 func (s *Lookup) StoredBy(ctx context.Context, moment hlc.Timestamp) (hlc.Timestamp, error) {
-	if s.rt.Layout().ActiveFormat() < cluster.Format3 {
-		return moment, nil
-	}
 	stamps, err := s.storedBy.CallEvery(ctx, &pb.Stamp{Stamp: uint64(moment)})
 	for _, last := range stamps {
 		moment = max(moment, hlc.Timestamp(last.GetStamp()))

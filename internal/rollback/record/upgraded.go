@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -17,7 +16,7 @@ import (
 // Traced is a rollback's Pass, with the rules by which the cluster traces it now. Its trace must be read by the pass that was awaited.
 func (s *Store) Traced(rec *Record) *pb.Pass {
 	p := rec.Pass()
-	p.Repairs = s.rt.Layout().ActiveFormat() >= cluster.Format4
+	p.Repairs = !table.AsBeforeFormat4
 	return p
 }
 

@@ -55,6 +55,9 @@ func IndexRows(p *pb.Pass) string {
 	return PassRows(p) + "i"
 }
 
+// AsBeforeFormat4 is set only by tests, and while no node runs. Nodes then leave the rows that releases up to 0.3.0 left.
+var AsBeforeFormat4 bool
+
 // FollowsRepairs reports whether a pass is traced by the rules of format 4. Those make no difference to a plan, which has no resolves.
 func FollowsRepairs(p *pb.Pass) bool { return p.GetRepairs() && !p.GetDry() }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -133,7 +132,7 @@ func (s *Tracer) handleOutcomes(ctx context.Context, r *replica.Replica, req *pb
 		}
 		return len(resp.Keys)
 	})
-	if err == nil && s.rt.Layout().ActiveFormat() >= cluster.Format4 {
+	if err == nil {
 		err = markDeleted(ctx, job, r.Store(), req.GetPass(), reverted)
 	}
 	return resp, err

@@ -14,7 +14,6 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -39,9 +38,9 @@ func restFor(least time.Duration, awake uint32) time.Duration {
 
 // recent is the node's shared reading.
 type recent struct {
-	// turn is held for reading, and guards the two times.
-	turn             chan struct{}
-	readAt, storedAt time.Time
+	// turn is held for reading, and guards storedAt.
+	turn     chan struct{}
+	storedAt time.Time
 
 	mu        sync.Mutex
 	followers map[*Follower]bool
@@ -55,7 +54,7 @@ type recent struct {
 // window is a shared one, and what the groups' check found in it.
 type window struct {
 	*trace.Prepared
-	// reading is the number of the one that it came from, or zero if it was not checked.
+	// reading is the number of the one that it came from.
 	reading uint64
 	labels  target.Labels
 	touched map[string]bool
@@ -88,12 +87,9 @@ func (r *recent) drop(lost *trace.Prepared) {
 
 // readOn waits for the next reading, and gives it to the followers. The caller must be one that sleeps, and hold the turn.
 func (s *Tracer) readOn(ctx context.Context) error {
-	r, read := &s.recent, s.askWatcher
-	if s.rt.Layout().ActiveFormat() < cluster.Format3 {
-		read = s.readAlone
-	}
+	r := &s.recent
 	q := r.nextRequest()
-	got, err := read(ctx, q)
+	got, err := s.askWatcher(ctx, q)
 	if err != nil {
 		return err
 	}
@@ -190,33 +186,6 @@ func setOf[E comparable](list []E) map[E]bool {
 		set[e] = true
 	}
 	return set
-}
-
-// readAlone is for before format 3, when there is no watcher and every rollback takes every step. It has
-// the groups read up to the present. If that is far, it leaves a gap.
-func (s *Tracer) readAlone(ctx context.Context, q request) (got reading, _ error) {
-	if !wait.Sleep(ctx, restFor(readEvery, q.Followers)-time.Since(s.recent.readAt)) {
-		return got, ctx.Err()
-	}
-	defer func() { s.recent.readAt = time.Now() }()
-	got.end = max(s.recent.lastEnd(), hlc.Timestamp(q.After[0]))
-	next, err := s.lookup.NextChange(ctx, got.end)
-	if err != nil || next == hlc.Max {
-		return got, err
-	}
-	unread := store.Range{After: got.end}
-	if unread.UpTo, err = s.system.Now(ctx, next); err == nil && unread.UpTo <= next.Add(maxRecentAge) {
-		job := s.budget.Start(budget.Trace, "")
-		_, err = inWindows(unread, func(rest store.Range) (*trace.Prepared, error) {
-			w, err := trace.Share(ctx, s.share.CallAll, s.Groups(), job, rest, leastBytes)
-			if err == nil {
-				got.windows = append(got.windows, &window{Prepared: w})
-			}
-			return w, err
-		})
-	}
-	got.end = unread.UpTo
-	return got, err
 }
 
 func (r *recent) lastEnd() hlc.Timestamp {

@@ -33,7 +33,7 @@ func (s *Tracer) AwaitReadable(ctx context.Context, p *pb.Pass, asOf hlc.Timesta
 		return nil
 	}
 	err := s.Await(ctx, p, asOf)
-	if !replica.LacksRoom(err) || s.rt.Layout().ActiveFormat() < cluster.Format3 {
+	if !replica.LacksRoom(err) {
 		return err
 	}
 	// That may have been the end of work that was begun for an earlier moment.

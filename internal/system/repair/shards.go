@@ -29,7 +29,6 @@ import (
 const pageRecords, pageBytes = 256, 4 << 20
 
 // unreadablePatience is how long a repair waits for a record to heal. One that no replica has must not keep every shard shut.
-// Before format 4 it cannot be deferred, so the repair waits on.
 const unreadablePatience = time.Minute
 
 // calls reach a group that awaits its repair, and so takes no others.
@@ -155,7 +154,7 @@ func (s *Shards) visitReadable(page []*recantpb.Record, visit func(page []*recan
 		if r.Error == nil {
 			continue
 		}
-		if s.unreadable[r.Key] = true; time.Since(s.since) < unreadablePatience || s.Layout.ActiveFormat() < cluster.Format4 {
+		if s.unreadable[r.Key] = true; time.Since(s.since) < unreadablePatience {
 			return r.Error
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestAGapCountsUntilItsRecoveryIsRepaired(t *testing.T) {
@@ -19,13 +18,5 @@ func TestAGapCountsUntilItsRecoveryIsRepaired(t *testing.T) {
 		if got := (&Shards{Layout: layout, trueAfter: repaired}).HasGap(0); got != want {
 			t.Errorf("with the recovery at %d repaired, HasGap is %v", repaired, got)
 		}
-	}
-}
-
-func TestBeforeTheFinalizeAnUnreadableRecordIsStillMended(t *testing.T) {
-	shards := &Shards{Layout: &cluster.Layout{Format: cluster.Format3}, unreadable: map[string]bool{}}
-	page := []*recantpb.Record{{Key: "_rollback/rb-1", Error: recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "it is healing")}}
-	if shards.visitReadable(page, nil) == nil {
-		t.Error("the repair does not wait for the record, and has nowhere to note it")
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/evidence"
@@ -112,7 +113,7 @@ func (b *Backup) Size() (changes uint64, bytes int64) {
 
 // adoptFormat gives a new backup its cluster's format, so that only the builds that could run the cluster restore it.
 func (b *Backup) adoptFormat() error {
-	if b.Format = cluster.FirstRolling; b.Checkpoint.Backup != nil {
+	if b.Format = format.Framing; b.Checkpoint.Backup != nil {
 		b.Format = max(b.Format, b.Checkpoint.Backup.Format)
 	}
 	return cluster.CheckReadable("the cluster", b.Format)

@@ -2,7 +2,6 @@ package compat_test
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
-func TestAWriteSettlesAnOldConflictOnlyAfterTheFinalize(t *testing.T) {
+func TestAWriteSettlesAnOldConflictAfterTheUpgrade(t *testing.T) {
 	dir, n := unpack(t, "testdata/v2-8c464cd.zip")
 	inBubble(t, n.Time.Add(time.Minute), func(t *testing.T) {
 		s, ctx := start(t, filepath.Join(dir, clusterDir), n.AdminToken, store.Options{}), t.Context()
@@ -25,17 +24,6 @@ func TestAWriteSettlesAnOldConflictOnlyAfterTheFinalize(t *testing.T) {
 		one := &pb.GetConflictRequest{Id: list.Id, Key: must(s.ConflictsPage(ctx, list)).Conflicts[0].Key}
 		repair.Key, repair.Value, repair.IfVersion = one.Key, []byte("1"), client.Version(must(s.Conflict(ctx, one)).Current.Version)
 
-		list.Values = true
-		_, listErr := s.ConflictsPage(ctx, list)
-		_, writeErr := s.Put(ctx, repair)
-		for _, err := range []error{listErr, writeErr} {
-			if pb.CodeOf(err) != pb.Code_CODE_INVALID || !strings.Contains(err.Error(), "recant cluster finalize") {
-				t.Fatalf("in format 2, a list with values got %v, and a write with resolves %v", listErr, writeErr)
-			}
-		}
-
-		must(s.Service().Finalize(ctx, &pb.FinalizeRequest{}))
-		time.Sleep(10 * time.Second) // on the bubble's clock, for every node to hear of it
 		must(s.Put(ctx, repair))
 		if d := must(s.Conflict(ctx, one)); d.Conflict.State != pb.ConflictState_CONFLICT_STATE_RESOLVED || string(d.Current.Value) != "1" {
 			t.Errorf("the write left %v", d)

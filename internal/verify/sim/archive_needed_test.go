@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
@@ -79,9 +78,7 @@ func namesArchive(err error) bool {
 // Before format 4 a resolve notes nothing of what it read, so only the archive can tell whether a merge is sound.
 func TestAResolveOfAnOldConflictHidesNoRecentOne(t *testing.T) {
 	slow.Test(t)
-	supported := cluster.Supported
-	defer func() { cluster.Supported = supported }()
-	cluster.Supported.Newest = cluster.Format3
+	beginWithEarlierRules(t)
 	type api = recantpb.RecantClient
 	for _, action := range []recantpb.ResolveAction{recantpb.ResolveAction_RESOLVE_ACTION_MERGE, recantpb.ResolveAction_RESOLVE_ACTION_RESTORE} {
 		t.Run(action.String(), func(t *testing.T) {

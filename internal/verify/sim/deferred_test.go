@@ -28,11 +28,11 @@ func (s *scenario) applyUntilDone(via *machine, plan *recantpb.RecoveryPlan) {
 	}
 }
 
-// inEitherFormat also runs a test on a cluster whose upgrade from format 3 has yet to be finalized.
+// inEitherFormat also runs a test on a cluster whose upgrade has yet to be finalized.
 func inEitherFormat(t *testing.T, sh shape, test func(t *testing.T, s *scenario)) {
 	supported := cluster.Supported
 	t.Cleanup(func() { cluster.Supported = supported })
-	for _, format := range []cluster.Format{cluster.Format3, supported.Newest} {
+	for _, format := range []cluster.Format{supported.Oldest, supported.Newest} {
 		t.Run(fmt.Sprint("format", format), func(t *testing.T) {
 			cluster.Supported.Newest = format
 			simulate(t, sh, func(w *world) {

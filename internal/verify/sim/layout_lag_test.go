@@ -5,14 +5,15 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// runUnfinalized begins in format 2, with this build on every node.
+// runUnfinalized begins in the previous format, with this build on every node.
 func runUnfinalized(t *testing.T, sh shape, test func(*scenario)) {
 	supported := cluster.Supported
 	t.Cleanup(func() { cluster.Supported = supported })
-	cluster.Supported.Newest = cluster.FirstRolling
+	cluster.Supported.Newest = format.Previous
 	runScenario(t, sh, func(s *scenario) {
 		s.awaitHealth()
 		for _, m := range s.machines {
@@ -58,7 +59,7 @@ func TestANodeThatHasNotHeardOfTheFinalizeDividesNoTransaction(t *testing.T) {
 		answer(s, api.Configure, &recantpb.ConfigureRequest{ReplaceAfterS: 3600})
 		s.write(late, 1) // it fetches that layout, and rests before it fetches another
 		go func() { _, err := call(s.machines[0], api.Finalize, &recantpb.FinalizeRequest{}); finalized <- err }()
-		for !answer(s, api.Routes, &recantpb.RoutesRequest{}).PacksValues {
+		for answer(s, api.Status, &recantpb.StatusRequest{}).Format != uint32(format.Newest) {
 			continue
 		}
 		s.requireUndoneWhole(late, "debit", "credit")
@@ -70,7 +71,9 @@ func TestEveryNodeHasTheNewFormatWhenAFinalizeReturns(t *testing.T) {
 	runUnfinalized(t, withGroups(oneGroup(3), 4, 1), func(s *scenario) {
 		late := s.bystander()
 		answer(s, api.Finalize, &recantpb.FinalizeRequest{})
-		mustCall(late, api.Transact, &recantpb.TransactRequest{Writes: jobsWrites("debit", "credit")})
+		if got := mustCall(late, api.Status, &recantpb.StatusRequest{}).Format; got != uint32(format.Newest) {
+			s.t.Errorf("the node is in format %d", got)
+		}
 	})
 }
 
@@ -82,20 +85,5 @@ func TestANodeThatHasNotHeardOfAPartitionDividesNoTransaction(t *testing.T) {
 			s.must(declare(s.machines[0], prefix))
 			s.requireUndoneWhole(late, prefix+"{c42}/debit", prefix+"{c42}/credit")
 		}
-	})
-}
-
-func TestAJobForLinkedConflictsWaitsForTheFinalize(t *testing.T) {
-	runUnfinalized(t, oneGroup(3), func(s *scenario) {
-		answer(s, api.Write, &recantpb.WriteRequest{Writes: jobsWrites("rate")})
-		job := &recantpb.CreateResolutionRequest{
-			Id: s.undo("job"), Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP, Filter: &recantpb.ConflictFilter{Kind: recantpb.ConflictKind_CONFLICT_KIND_LINKED},
-		}
-		s.awaitRollback(job.Id)
-		if _, err := call(s.machines[0], api.CreateResolution, job); recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
-			t.Errorf("in format 2 the job got %v", err)
-		}
-		answer(s, api.Finalize, &recantpb.FinalizeRequest{})
-		answer(s, api.CreateResolution, job)
 	})
 }

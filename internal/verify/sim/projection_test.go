@@ -15,7 +15,7 @@ import (
 func TestAReadGivesOnlyWhatItAsksForInEitherFormat(t *testing.T) {
 	supported := cluster.Supported
 	t.Cleanup(func() { cluster.Supported = supported })
-	for _, format := range []cluster.Format{cluster.FirstRolling, cluster.Format3, cluster.Format4} {
+	for _, format := range []cluster.Format{supported.Oldest, supported.Newest} {
 		cluster.Supported.Newest = format
 		runScenario(t, withGroups(oneGroup(3), 3, 4), checkProjections)
 	}

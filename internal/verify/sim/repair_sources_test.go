@@ -30,7 +30,7 @@ func putsOver(refs ...client.Ref) (writes []client.Write) {
 func TestARepairThatReadABadValueIsRefused(t *testing.T) {
 	supported := cluster.Supported
 	t.Cleanup(func() { cluster.Supported = supported })
-	for _, format := range []cluster.Format{cluster.Format3, supported.Newest} {
+	for _, format := range []cluster.Format{supported.Oldest, supported.Newest} {
 		cluster.Supported.Newest = format
 		runScenario(t, withGroups(oneGroup(1), 1, 4), checkRepairsSources)
 	}

@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // A long chain makes the new trace save its spans before it has come to the resolve.
 func TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain(t *testing.T) {
-	supported := cluster.Supported
-	t.Cleanup(func() { cluster.Supported = supported })
-	cluster.Supported.Newest = cluster.Format3
+	beginWithEarlierRules(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 4), func(s *scenario) {
 		f := &firm{scenario: s, client: s.dial()}
 		defer f.client.Close()
@@ -25,18 +22,7 @@ func TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain(t *testing.T) {
 		id := f.rollBack("bad")
 		answer(s, api.Resolve, &recantpb.ResolveRequest{Id: id, Key: "link/0", IfVersion: uint64(chain[1].Version), Action: recantpb.ResolveAction_RESOLVE_ACTION_KEEP})
 		f.openKeys(id)
-		for _, m := range s.machines {
-			m.stop()
-			m.wait()
-		}
-		cluster.Supported = supported
-		startAll(s.machines...)
-		s.awaitHealth()
-		finalized := make(chan struct{})
-		go func() {
-			defer close(finalized)
-			answer(s, api.Finalize, &recantpb.FinalizeRequest{})
-		}()
+		s.restartWithNewRules()
 		check := func() {
 			for key, open := range map[string]int{"link/0": 0, "link/99": 1} {
 				if r, _ := get(s.machines[0], key); r != nil && len(r.GetOpenConflicts()) != open {
@@ -47,20 +33,17 @@ func TestASettledRecordHasNoMarkWhileItsRollbackIsTracedAgain(t *testing.T) {
 		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
 			check()
 		}
-		<-finalized
 	})
 }
 
 // The new trace rests after the last change to a record, and sleeps through those that mean nothing to it. The old one went further.
 func TestAQuietClusterMarksWhatItsNewTraceOpens(t *testing.T) {
-	supported := cluster.Supported
-	t.Cleanup(func() { cluster.Supported = supported })
 	for name, c := range map[string]struct {
 		unrelated int
 		failover  bool
 	}{"no later change": {}, "unrelated changes": {unrelated: 8}, "and a new leader": {unrelated: 8, failover: true}} {
 		t.Run(name, func(t *testing.T) {
-			cluster.Supported.Newest = cluster.Format3
+			beginWithEarlierRules(t)
 			runScenario(t, oneGroup(3), func(s *scenario) {
 				via := s.machines[0]
 				source := via.overwrite("clerk", "source", via.overwrite("job", "rate"))
@@ -82,14 +65,7 @@ func TestAQuietClusterMarksWhatItsNewTraceOpens(t *testing.T) {
 				if open := answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}).Conflicts; len(open) != 1 {
 					s.t.Fatalf("format 3 should take the invoice for repaired, and lists %v", open)
 				}
-				for _, m := range s.machines {
-					m.stop()
-					m.wait()
-				}
-				cluster.Supported = supported
-				startAll(s.machines...)
-				s.awaitHealth()
-				answer(s, api.Finalize, &recantpb.FinalizeRequest{})
+				s.upgradeRules()
 				// This has the new trace saved up to the repair, and no further.
 				answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id, AsOf: repaired.Version})
 				if c.failover {

@@ -77,7 +77,7 @@ func (b *bearings) cross(layout *cluster.Layout) hlc.Timestamp {
 		return hlc.Max
 	}
 	shared := layout.InheritedGaps
-	for shared < len(layout.Gaps) && layout.Gaps[shared].Epoch <= b.epoch {
+	for shared < len(layout.Gaps) && layout.Gaps[shared].Epoch <= max(b.epoch, layout.Seam.Epoch) { // every cursor is younger than a seam
 		shared++
 	}
 	if b.epoch = layout.LastRecovery().Epoch; shared <= b.gaps {

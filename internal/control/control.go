@@ -60,6 +60,7 @@ func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs 
 	host.OnLeadControl(c.record)
 	host.OnLeadControl(c.driveDeclarations)
 	host.OnLeadControl(c.recordUpgrade)
+	host.OnLeadControl(c.closeSeam)
 	host.OnLeadControl(c.raiseFormat)
 	host.OnLead(c.raiseFormat)
 	return c

@@ -16,6 +16,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/format"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -73,6 +75,9 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	layout.Partitions, layout.LogEnds = o.Partitions, o.LogEnds
 	if layout.Inherit(o.Gaps); o.Ranges != nil {
 		layout.Ranges = o.Ranges
+	}
+	if o.Origin != nil && !o.Origin.Final && layout.Has(format.Seams) {
+		layout.OpenSeam(hlc.FromTime(o.Cut))
 	}
 	identities, err := cluster.NewIdentities(layout)
 	if err != nil {

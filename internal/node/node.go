@@ -33,6 +33,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/suspension"
+	"github.com/harbor-mutual/recant/internal/system/repair"
 	"github.com/harbor-mutual/recant/internal/txn"
 )
 
@@ -62,7 +63,8 @@ type node struct {
 	stamps     *stamper
 	hasSalvage atomic.Bool
 	// origin is nil unless a restore has yet to be put on record.
-	origin atomic.Pointer[Origin]
+	origin  atomic.Pointer[Origin]
+	repairs *repair.Repairs
 }
 
 // Run serves until ctx ends or the node is removed, and then hands its leadership over. It returns an error if the disk fails.
@@ -230,7 +232,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.RecordSteps = append(rollbacks.repairs.RecordSteps, n.signIn.Repair)
 	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.control.RepairPartitions, query.Repair)
-	rollbacks.repairs.Plan = n.keeper.Last
+	rollbacks.repairs.Plan, n.repairs = n.keeper.Last, rollbacks.repairs
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay

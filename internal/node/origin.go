@@ -72,6 +72,9 @@ func (n *node) recordOrigin(ctx context.Context, recs *records.Records) error {
 			return nil
 		}
 	}
+	if n.repairs.AwaitRepair(ctx) != nil { // so a ready node shows the gap's rollback
+		return nil
+	}
 	n.origin.Store(nil)
 	return n.FS.Remove(n.FS.PathJoin(n.Dir, originFile)) // if a crash brings it back, the record is found
 }
@@ -80,13 +83,15 @@ func (n *node) recordOrigin(ctx context.Context, recs *records.Records) error {
 type originRecord struct {
 	Origin Origin    `json:",embed"`
 	Time   time.Time `json:"time"`
+	// Epoch is that of the restore's gap, if it has one.
+	Epoch uint64 `json:"epoch,omitzero"`
 }
 
 func (n *node) tryOrigin(ctx context.Context, recs *records.Records, origin *Origin) error {
 	if err := n.host.Clock.Ready(); err != nil {
 		return err
 	}
-	record := originRecord{*origin, n.host.Clock.Agreed().UTC()}
+	record := originRecord{*origin, n.host.Clock.Agreed().UTC(), n.host.Layout().Seam.Epoch}
 	_, err := amendOwn(ctx, recs, originKeyPrefix+n.identity.Layout.ID, func(stored []byte) ([]byte, error) {
 		if len(stored) > 0 {
 			return nil, json.Unmarshal(stored, &record)

@@ -65,6 +65,9 @@ func (s *Rollbacks) createTrace(ctx context.Context, id string, gaps []cluster.G
 	rec := record.Record{Selector: &recantpb.Selector{Gaps: cluster.GapProtos(gaps)}, Document: record.Document{
 		ID: id, StartedBy: by.Actor, Reason: fmt.Sprintf("lists the changes that were built on what recovery %d lost", gaps[0].Epoch),
 	}}
+	if gaps[0] == s.rt.Layout().SeamGap() {
+		rec.Reason = fmt.Sprintf("lists the changes that were built on what the restore of backup %s lost", gaps[0].After)
+	}
 	if rec.Select, err = apijson.Marshal(rec.Selector); err != nil {
 		return nil, err
 	}

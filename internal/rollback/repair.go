@@ -138,7 +138,7 @@ func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record,
 func joinedSince(layout *cluster.Layout, rec *record.Record, g cluster.GroupID, rows repair.Rows) bool {
 	return (rec.State == record.Complete || rec.State == record.Planned) && len(layout.Partitions) > 0 && rec.Units == nil &&
 		len(rec.Selector.GetKeys())+len(rec.Selector.GetChanges()) > 0 && rows[table.TallyRow(rec.Pass())] == nil &&
-		!slices.ContainsFunc(layout.Gaps, func(gap cluster.Gap) bool { return gap.Meets(layout.ShardRange(g)) })
+		!slices.ContainsFunc(layout.Gaps, func(gap cluster.Gap) bool { return gap != layout.SeamGap() && gap.Meets(layout.ShardRange(g)) })
 }
 
 const lostUnits = "A recovery lost some of its work, which may have left transactions half undone. A new rollback with the same selector finishes it."

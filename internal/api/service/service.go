@@ -6,6 +6,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -170,7 +171,7 @@ func contained[Resp any](call func() (*Resp, error)) (_ *Resp, err error) {
 }
 
 func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time) error {
-	if err := s.deps.Recoveries.Fenced(); err != nil && r.cutOff == nil {
+	if err := cmp.Or(s.deps.Recoveries.Fenced(), s.deps.Router.Layout().CheckSeam()); err != nil && r.cutOff == nil {
 		return err
 	}
 	if !r.unordered {

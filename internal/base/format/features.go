@@ -7,13 +7,16 @@ type Feature Number
 
 // Each is a line such as "Name Feature = 5", under a comment that says what it adds.
 const (
-// Records and transactions.
+	// Records and transactions.
 
-// Rollbacks and conflicts.
+	// Rollbacks and conflicts.
 
-// The store.
+	// The store.
 
-// Replication and recovery.
+	// Replication and recovery.
+
+	// Seams has a layout say what its restore may have lost.
+	Seams Feature = 5
 
 // The layout and settings.
 

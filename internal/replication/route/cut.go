@@ -46,7 +46,7 @@ type Stamped interface {
 func Cut[Req Message, Resp Stamped](ctx context.Context, rt *Router, m *Method[Req, Resp], after hlc.Timestamp,
 	requests func() map[cluster.GroupID]Req) (hlc.Timestamp, map[cluster.GroupID]Resp, error) {
 	stamps, err := Replan(func() (map[cluster.GroupID]Resp, error) { return m.CallAll(ctx, requests()) })
-	cut := max(after, 1)
+	cut := max(after, rt.Layout().SeamGap().UpTo+1) // a quiet group's stamp may lie in that gap, and "now" must not
 	for _, stamp := range stamps {
 		cut = max(cut, hlc.Timestamp(stamp.GetAt()))
 	}

@@ -115,6 +115,11 @@ type document struct {
 
 func keyOf(r cluster.Recovery) string { return fmt.Sprint(Prefix, r.Epoch) }
 
+// onRecord returns the recoveries that have a record, oldest first. A restore's needs no repair, as its cut is a state that a crash could have left.
+func onRecord(layout *cluster.Layout) []cluster.Recovery {
+	return append(layout.Seams(), layout.Recoveries...)
+}
+
 // record needs no note of what is owed: the layout has every recovery for good, and each new leader looks.
 // An earlier recovery's records may be unreadable for good, and must not keep this one from ending.
 func (s *Repairs) record(ctx context.Context, layout *cluster.Layout, since time.Time) error {
@@ -122,7 +127,7 @@ func (s *Repairs) record(ctx context.Context, layout *cluster.Layout, since time
 	if err != nil && time.Since(since) < unreadablePatience {
 		return err
 	}
-	for _, r := range layout.Recoveries {
+	for _, r := range onRecord(layout) {
 		err = errors.Join(err, s.recordOne(ctx, layout, r))
 	}
 	return err
@@ -157,16 +162,20 @@ func (s *Repairs) recorded(ctx context.Context, layout *cluster.Layout, r cluste
 	return hlc.Timestamp(stored.Version), doc.At == r.At.String() && len(doc.Gaps) >= len(layout.GapsOf(r)), err
 }
 
-// AwaitRepair returns once the last recovery that this node knows is on record. Every group then serves.
+// AwaitRepair returns once the last recovery or seam that this node knows is on record. Every group then serves.
 func (s *Repairs) AwaitRepair(ctx context.Context) error {
-	for layout := s.view.Layout(); len(layout.Recoveries) > 0; {
-		_, whole, err := s.recorded(ctx, layout, layout.LastRecovery())
-		if whole {
-			break
+	for {
+		layout := s.view.Layout()
+		all, err := onRecord(layout), layout.CheckSeam()
+		done := err == nil && len(all) == 0
+		if err == nil && !done {
+			_, done, err = s.recorded(ctx, layout, all[len(all)-1])
+		}
+		if done {
+			return nil
 		}
 		if !wait.Sleep(ctx, awaitPause) {
 			return cmp.Or(err, ctx.Err())
 		}
 	}
-	return nil
 }

@@ -71,11 +71,11 @@ With --node it makes a folder to copy to each machine, as "recant init" does. Ke
 		if err := a.checkLoss(ctx, b, o.Dir, here.Nodes > 0, *acceptLoss); err != nil {
 			return err
 		}
-		replicas := 0
+		replicas, seam := 0, cluster.Seam{}
 		restore := func(_ vfs.FS, o node.InitOptions) (layout *cluster.Layout, token string, err error) {
 			_, err = a.counting("Restored", func(progress *backup.Progress) error {
 				if layout, token, err = b.Restore(ctx, o, progress); err == nil {
-					replicas = layout.Replicas()
+					replicas, seam = layout.Replicas(), layout.Seam
 				}
 				return err
 			})
@@ -90,6 +90,9 @@ With --node it makes a folder to copy to each machine, as "recant init" does. Ke
 		if err == nil {
 			a.notef("Restored backup %s, with %s of each shard, which cannot be changed later. Check the running cluster with: %s",
 				formOfBackup(b), counted(replicas, "replica"), commandLine("verify", []string{filepath.Join(o.Dir, backup.CheckpointFile)}, "--signed-by", b.Key()))
+		}
+		if err == nil && seam.Epoch != 0 {
+			a.notef("The time since the backup is a gap, as after recovery %d. Review what is built on its lost writes with: recant conflicts list rb-recovery-%[1]d", seam.Epoch)
 		}
 		return err
 	}

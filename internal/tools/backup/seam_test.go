@@ -1,0 +1,69 @@
+package backup_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+func (s *site) save(key string, reads ...client.Ref) client.Ref {
+	return client.Ref{Key: key, Version: must(s.Put(s.t.Context(), client.Write{Key: key, Value: []byte("1"), Overwrite: true, Reads: reads}))}
+}
+
+func (s *site) conflictKeys(rollback string) (keys []string) {
+	for _, c := range all(s.Conflicts(s.t.Context(), &recantpb.ListConflictsRequest{Id: rollback})) {
+		keys = append(keys, c.Key)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (s *site) gaps() []*recantpb.Gap {
+	return must(s.Service().Audit(s.t.Context(), &recantpb.AuditRequest{})).Gaps
+}
+
+func TestARestoreNamesItsGapAndListsWhatWasBuiltOnLostWrites(t *testing.T) {
+	from, ctx := start(t, 1), t.Context()
+	for epoch := 1; epoch <= 2; epoch++ { // the second restore inherits the gap of the first
+		kept := from.save("kept")
+		b, _ := from.take(folderShelf(t.TempDir()))
+		lost := from.save("lost")
+		restored := restore(t, b, 3)
+
+		gaps := restored.gaps()
+		if len(gaps) != epoch {
+			t.Fatalf("after restore %d, an audit names the gaps %v", epoch, gaps)
+		}
+		gap := cluster.GapOf(gaps[epoch-1])
+		if gap.Epoch != uint64(epoch) || gap.After != b.Cut() || !gap.Spans(hlc.Timestamp(lost.Version)) || gap.FirstShard != 0 || gap.LastShard != restored.Layout.Shards-1 {
+			t.Fatalf("restore %d of %v, which lost %v, has the gap %+v", epoch, b.Cut(), lost, gap)
+		}
+		if page := must(restored.FeedPage(ctx, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{From: uint64(lost.Version)}})); len(page.Gaps) != 1 {
+			t.Errorf("a feed that goes on from the lost version names the gaps %v", page.Gaps)
+		}
+		restored.awaitRecord(fmt.Sprint("_recovery/", epoch), b.Cut().String())
+
+		name := func(key string) string { return fmt.Sprint(key, epoch) }
+		restored.save(name("sound"), kept, restored.save(name("new")))
+		restored.save(name("total"), restored.save(name("invoice"), lost))
+		if got, want := restored.conflictKeys(fmt.Sprint("rb-recovery-", epoch)), []string{name("invoice"), name("total")}; !slices.Equal(got, want) {
+			t.Errorf("restore %d lists %v, and should list %v", epoch, got, want)
+		}
+		from = restored
+	}
+}
+
+func TestAFinalBackupLeavesNoGap(t *testing.T) {
+	original := start(t, 1)
+	original.save("kept")
+	moved := restore(t, must(backup.TakeFinal(t.Context(), original.Backups(), folderShelf(t.TempDir()), false, &backup.Progress{})), 1)
+	if gaps := moved.gaps(); len(gaps) > 0 {
+		t.Errorf("a planned move has the gaps %v", gaps)
+	}
+}

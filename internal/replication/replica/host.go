@@ -123,6 +123,12 @@ func Open(c Config) (*Host, error) {
 	for _, g := range c.Store.Groups() {
 		c.WAL.Stored = append(c.WAL.Stored, g.ID())
 	}
+	c.WAL.Applied = func(id cluster.GroupID) (term, index uint64) {
+		if g := c.Store.Group(id); g != nil {
+			return g.Applied().Term, g.Applied().Index
+		}
+		return 0, 0
+	}
 	_, err := c.WAL.FS.Stat(c.WAL.FS.PathJoin(c.WAL.Dir, store.LabelFile))
 	c.WAL.Unlabelled = err != nil
 	log, logged, err := wal.Open(c.WAL)

@@ -74,13 +74,9 @@ func (m *bootMark) vouchesFor(p position) bool {
 	return sequence != 0 && lineage == p.lineage && sequence <= p.sequence && (boot == 0 || boot == m.boot)
 }
 
-// meet is given the end of the log that is being opened, and its groups.
-func (m *bootMark) meet(p position, groups map[cluster.GroupID]*Group) {
-	m.ends = map[cluster.GroupID]reach{}
-	for id, g := range groups {
-		// If the last entry has left the log, its term is at least that of the committed one.
-		m.ends[id] = lastOf(g.Entries, reach{g.State.CommittedTerm, g.State.LastIndex})
-	}
+// meet is given the end of the log that is being opened, and that of each of its groups.
+func (m *bootMark) meet(p position, ends map[cluster.GroupID]reach) {
+	m.ends = ends
 	m.follows = p.sequence != 0 && m.word(lastAt) == p.lineage && m.word(lastAt+8) <= p.sequence
 }
 

@@ -35,6 +35,22 @@ func lastOf(entries []*wire.LogEntry, end reach) reach {
 	return end
 }
 
+// endsOf returns each group's last entry. One that has left the log is in the store, which alone knows its term.
+// If the store is too old to have it, the committed entry's term is no higher, and the replica counts as lost.
+func (l *Log) endsOf(groups map[cluster.GroupID]*Group) map[cluster.GroupID]reach {
+	ends := map[cluster.GroupID]reach{}
+	for id, g := range groups {
+		end := reach{g.State.CommittedTerm, g.State.LastIndex}
+		if l.Applied != nil {
+			if term, index := l.Applied(id); index == end.index {
+				end.term = term
+			}
+		}
+		ends[id] = lastOf(g.Entries, end)
+	}
+	return ends
+}
+
 func reachOf(s *wire.VoterState, entries []*wire.LogEntry, end reach) reach {
 	return slices.MaxFunc([]reach{lastOf(entries, end), {s.FloorTerm, s.FloorIndex}, {s.CommittedTerm, s.CommittedIndex}}, reach.compare)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -77,5 +78,25 @@ func TestAFloorThatCameDownInDoubtIsNotMarked(t *testing.T) {
 	open(t, vfs.NewMem(), marks)
 	if _, g := open(t, disk, marks); g.State.Lost {
 		t.Error("the right disk is lost")
+	}
+}
+
+// The logged state has the last entry's index, but only the term of an earlier one.
+func TestTheMarkTakesTheTermOfAReleasedEntryFromTheStore(t *testing.T) {
+	o := onBoot("first")
+	o.Applied = func(cluster.GroupID) (term, index uint64) { return 5, 8 }
+	l, _, err := Open(o)
+	must(0, err)
+	must(0, l.Append([]*wire.LogRecord{{State: &wire.VoterState{Term: 5, LastIndex: 8, CommittedTerm: 4, CommittedIndex: 6}}}))
+	earlier := must(readUpTo(o.MarkFS, o.MarkPath, 0, repeatAt)) // all that an earlier release writes
+	must(must(o.MarkFS.Create(o.MarkPath, vfs.WriteCategoryUnspecified)).Write(earlier))
+	if lostGroups(o)[0] {
+		t.Fatal("the first start is lost")
+	}
+	o.Applied = nil
+	for _, index := range []uint64{7, 8} {
+		if o.FS = (run{10, []uint64{index}}).on(onBoot("elsewhere")); lostGroups(o)[0] != (index < 8) {
+			t.Errorf("for a log that ends at %d in the same term, lost is %v", index, index >= 8)
+		}
 	}
 }

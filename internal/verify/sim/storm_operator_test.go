@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,12 +74,39 @@ func (s *storm) waitsWithoutCause(status *recantpb.StatusResponse) *recantpb.Gro
 }
 
 func (s *storm) unsettledFaults(name string) (lost, rebooted bool) {
-	diary := s.diary.String()
 	from, _ := s.settledAt.LoadOrStore(name, 0)
-	since := func(faults string) bool {
-		return regexp.MustCompile(" " + name + ": (" + faults + ")").MatchString(diary[from.(int):])
+	return faultsIn(s.diary.String(), from.(int), name)
+}
+
+// faultsIn reads what has struck a node from a place in a diary on. A flipped bit in the rows is a loss only once it has cost
+// the node its store, which may be long after the flip. It takes both: a store that is given up with no flip excuses nothing.
+func faultsIn(diary string, from int, name string) (lost, rebooted bool) {
+	since := func(from int, faults string) bool {
+		return regexp.MustCompile(" " + name + ": (" + faults + ")").MatchString(diary[from:])
 	}
-	return since("old disk|goes back|.* is gone|a bit flips in " + logDir), since("power lost|moves to")
+	givenUp := `will be rebuilt from the other replicas" node=` + name + " "
+	storeBegan := max(0, strings.LastIndex(diary[:from], givenUp))
+	lostStore := strings.Contains(diary[from:], givenUp) && since(storeBegan, "a bit flips in "+rowsDir)
+	return lostStore || since(from, "old disk|goes back|.* is gone|a bit flips in "+logDir), since(from, "power lost|moves to")
+}
+
+func TestOnlyAFlipThatCostsTheStoreCountsAsALoss(t *testing.T) {
+	const flip, givenUp = " n1: a bit flips in " + rowsDir + "/4.sst\n", ` msg="the store is damaged, and will be rebuilt from the other replicas" node=n1 error` + "\n"
+	for name, c := range map[string]struct {
+		settled, after string
+		lost           bool
+	}{
+		"both":                      {"", flip + givenUp, true},
+		"a flip that is found late": {flip, givenUp, true},
+		"a flip that is not found":  {"", flip, false},
+		"no flip":                   {"", givenUp, false},
+		"a flip in another store":   {flip + givenUp, givenUp, false},
+		"a loss that is made good":  {flip + givenUp, "", false},
+	} {
+		if lost, _ := faultsIn(c.settled+c.after, len(c.settled), "n1"); lost != c.lost {
+			t.Errorf("%s: lost is %v", name, lost)
+		}
+	}
 }
 
 // noteIfSettled looks at the log that a process has left. If it shows no doubt or loss, that process got over all before its start.

@@ -55,6 +55,25 @@ func TestAPowerCutThatEmptiesOneDiskWaitsForAVouch(t *testing.T) {
 	})
 }
 
+// A store whose rows are damaged is given up with its log, so it is as lost as an empty disk.
+func TestAPowerCutBesideDamagedRowsWaitsForAVouch(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 3), func(s *scenario) {
+		s.awaitRest()
+		damaged := s.machines[0]
+		damaged.stop()
+		for _, m := range s.machines {
+			m.losePower(0)
+		}
+		for _, name := range damaged.disk.Files(rowsDir) {
+			if strings.HasSuffix(name, ".sst") {
+				damaged.disk.Flip(name)
+			}
+		}
+		startAll(s.machines...)
+		s.vouchBesideALostDisk(s.machines[1])
+	})
+}
+
 // snapshotMachines kills nodes, and copies their disks with the marks that speak for them.
 func snapshotMachines(machines ...*machine) (copies []simdisk.Machine) {
 	for _, m := range machines {

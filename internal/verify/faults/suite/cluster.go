@@ -33,12 +33,20 @@ type rig struct {
 	members atomic.Pointer[[]workload.Node]
 	layout  *cluster.Layout
 	zoned   bool
+	// dir is Cluster.Dir, which the proxies may need before there is a Cluster.
+	dir string
 }
 
 // newRig creates a cluster and starts it. options need only say where, and from what. The caller must close
 // the rig even if there is an error.
 func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err error) {
 	r = &rig{net: newNetwork(), zoned: o.Moving}
+	if r.dir, err = filepath.Abs(options.Dir); err != nil {
+		return r, err
+	}
+	if options.Init != nil && o.sharesProxies() {
+		options.Init = r.behindProxies(options.Init)
+	}
 	options.Binary, options.Nodes, options.Replicas, options.BasePort = o.Binary, o.Nodes, o.Replicas, o.BasePort
 	if o.Moving {
 		options.Zones = zones
@@ -87,8 +95,11 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 }
 
 func (r *rig) useProxies(o Options) (err error) {
+	if r.layout != nil { // behindProxies has run
+		return nil
+	}
 	if o.sharesProxies() {
-		return r.shareProxies()
+		return r.shareProxies(slices.Clone(r.names))
 	}
 	for _, name := range r.names {
 		err = errors.Join(err, r.routeThroughProxies(name))
@@ -114,7 +125,7 @@ func (r *rig) routeThroughProxies(name string) error {
 // close kills the nodes, and leaves their folders.
 func (r *rig) close() (err error) {
 	defer r.net.close()
-	if r.layout == nil {
+	if r.layout == nil || r.Cluster == nil {
 		return nil
 	}
 	for _, n := range r.Nodes {
@@ -124,7 +135,7 @@ func (r *rig) close() (err error) {
 }
 
 func (r *rig) path(name string, parts ...string) string {
-	return filepath.Join(r.Dir, name, filepath.Join(parts...))
+	return filepath.Join(r.dir, name, filepath.Join(parts...))
 }
 
 func (r *rig) others(names ...string) []string {

@@ -16,7 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/node"
 )
 
-// Once the layout changes, as by a recovery, a split or a partition, nodes may take each other's copies of it. If each had
+// Once the layout changes, as by a recovery, a restore, a split or a partition, nodes may take each other's copies of it. If each had
 // its own proxies' addresses there, cuts would then strike the wrong links, or none. So in such a round all have the
 // same layout, each node has one proxy in front of it, and that asks the kernel who has dialled.
 
@@ -24,11 +24,26 @@ const nodeHost, proxyHost = "127.0.0.1", "127.0.0.2"
 
 // sharesProxies holds for any round with no script, since that may draw a vouch.
 func (o Options) sharesProxies() bool {
-	return !o.Moving && (len(o.Script) == 0 || o.Gap || o.SplitInto > 0 || o.Mix.Tellers+o.Mix.Seekers > 0)
+	return !o.Moving && (len(o.Script) == 0 || o.Gap || o.Restore || o.SplitInto > 0 || o.Mix.Tellers+o.Mix.Seekers > 0)
 }
 
-func (r *rig) shareProxies() error {
-	names, fronts := slices.Clone(r.names), map[string]string{}
+// behindProxies has a restored cluster start with them in place, since its first start changes its layout.
+func (r *rig) behindProxies(restore node.InitFunc) node.InitFunc {
+	return func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		layout, token, err := restore(fs, o)
+		if err != nil {
+			return nil, "", err
+		}
+		var names []string
+		for _, n := range layout.Nodes {
+			names = append(names, n.Name)
+		}
+		return layout, token, r.shareProxies(names)
+	}
+}
+
+func (r *rig) shareProxies(names []string) error {
+	fronts := map[string]string{}
 	for _, name := range names {
 		err := node.EditIdentity(vfs.Default, r.path(name), func(identity *cluster.Identity) (err error) {
 			r.layout = identity.Layout

@@ -437,6 +437,7 @@ type Alteration struct {
 	UpTo  uint64 `protobuf:"fixed64,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// If only one change in that span differs: "altered", "removed" or "inserted", and its version.
 	// Otherwise "unlocated". With "rows", the history is intact, and the replica's tables differed from the others' at `up_to`.
+	// With "live_state" or "index_of_reads", it is intact too, and those files disagreed with it about the span.
 	Kind    string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	Version uint64 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`
 	// As they are stored now. A removed change has none.

@@ -35,6 +35,7 @@ type Notary struct {
 	change   *route.Method[*evidencepb.Place, *recantpb.Change]
 	tables   *route.Method[*evidencepb.TablesRequest, *evidencepb.Tables]
 	rowFiles *route.Method[*evidencepb.RowFiles, *evidencepb.RowFiles]
+	derived  *route.Method[*evidencepb.DerivedRequest, *evidencepb.Forgeries]
 	// last reads a group's part of the last checkpoint, and keep replaces it.
 	last, keep *route.Method[*evidencepb.Spans, *evidencepb.Spans]
 }
@@ -47,6 +48,7 @@ func NewNotary(signer *Signer, watch *Watch) *Notary {
 	n.change = route.Register(n.router, "evidence.Change", route.AnyReplica, serveChange)
 	n.tables = route.Register(n.router, "evidence.Tables", route.AnyReplica, n.serveTables)
 	n.rowFiles = route.Register(n.router, "evidence.RowFiles", route.AnyReplica, n.serveRowFiles)
+	n.derived = route.Register(n.router, "evidence.Derived", route.AnyReplica, n.serveDerived)
 	n.last = route.Register(n.router, "evidence.Last", route.Leader, serveLast)
 	n.keep = route.Register(n.router, "evidence.Keep", route.Writes, serveKeep)
 	return n

@@ -89,7 +89,7 @@ func (n *Notary) serveRowFiles(ctx context.Context, _ *replica.Replica, req *evi
 	return &evidencepb.RowFiles{Below: below}, nil
 }
 
-// rowCheck is the part of one verification that is about rows.
+// rowCheck is the part of one verification that is about rows and derived files.
 type rowCheck struct {
 	notary *Notary
 	caller string
@@ -99,11 +99,12 @@ type rowCheck struct {
 	mu     sync.Mutex
 	failed map[replicaID]error
 	differ map[replicaID]hlc.Timestamp
+	forged map[replicaID][]*recantpb.Alteration
 }
 
-// checkRows has each node read its files of rows from the disk, and compares each group's tables among its replicas.
+// checkRows has each node read its files of rows from the disk, compares each group's tables among its replicas, and has those check their derived files.
 func (n *Notary) checkRows(ctx context.Context, caller string, skip map[replicaID]bool) *rowCheck {
-	c := &rowCheck{notary: n, caller: caller, skip: skip, failed: map[replicaID]error{}, differ: map[replicaID]hlc.Timestamp{}}
+	c := &rowCheck{notary: n, caller: caller, skip: skip, failed: map[replicaID]error{}, differ: map[replicaID]hlc.Timestamp{}, forged: map[replicaID][]*recantpb.Alteration{}}
 	var groups errgroup.Group
 	groups.SetLimit(parallelTables)
 	for _, r := range n.router.Layout().Ranges {
@@ -132,6 +133,7 @@ func (c *rowCheck) checkShards(ctx context.Context, shards cluster.Span) {
 				}
 			}
 			c.compare(ctx, replicas, failed)
+			c.checkDerived(ctx, replicas, failed)
 		}
 		layout = c.notary.router.Layout()
 		if ctx.Err() != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(failed)), func(r replicaID) bool { return r.lostIn(layout) }) {

@@ -42,7 +42,7 @@ func (r replicaID) lostIn(layout *cluster.Layout) bool {
 	return layout.Ended(r.group) || !slices.Contains(layout.Established(r.group), r.node)
 }
 
-// Verify hashes every replica's stored history, and compares the results with a checkpoint. It then checks the rows. A
+// Verify hashes every replica's stored history, and compares the results with a checkpoint. It then checks the rows and the derived files. A
 // replica that cannot answer is listed, and the history is then not called intact.
 func (n *Notary) Verify(ctx context.Context, by records.Author, req *recantpb.VerifyRequest) (*recantpb.Verification, error) {
 	checkpoint, err := n.openOwn(ctx, req.Checkpoint, cmp.Or(req.Key, n.signer.namedIn(req.Checkpoint).PublicKey()))
@@ -168,6 +168,12 @@ func report(layout *cluster.Layout, checkpoint *Checkpoint, checks [][]*check, r
 		v.Alterations = append(v.Alterations, &recantpb.Alteration{
 			Node: layout.Node(r.node).Name, Shards: layout.Describe(r.group), Kind: RowsDiffer, UpTo: uint64(rows.differ[r]),
 		})
+	}
+	for _, r := range slices.SortedFunc(maps.Keys(rows.forged), compareReplicas) {
+		for _, a := range rows.forged[r] {
+			a.Node, a.Shards = layout.Node(r.node).Name, layout.Describe(r.group)
+			v.Alterations = append(v.Alterations, a)
+		}
 	}
 	for _, r := range slices.SortedFunc(maps.Keys(rows.failed), compareReplicas) {
 		delete(checked, r)

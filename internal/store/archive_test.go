@@ -195,6 +195,7 @@ func runArchiving(a *archived) {
 	for _, m := range members {
 		a.catchUp(m)
 		a.checkAll(t, m.Group, a.log.last().after)
+		requireNoForgery(t, m.Group)
 	}
 	time.Sleep(time.Minute)
 }

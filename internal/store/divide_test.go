@@ -51,6 +51,7 @@ func (d dice) checkHeir(t *testing.T, heir *Group, m model, chain Hash) {
 	t.Helper()
 	same(t, "some changes are its own", len(m.changes) > 0, true)
 	d.checkAll(t, heir, m)
+	requireNoForgery(t, heir)
 	same(t, "the chain", must(heir.Chain(hlc.Max))(t), chain)
 	check(t, heir.Scrub(noStep))
 	var counted, readers, wantReaders int

@@ -36,6 +36,14 @@ type claim extsort.Item
 func (c claim) version() hlc.Timestamp { return hlc.Timestamp(c[0]) }
 func (c claim) kind() int              { return int(c[1] % claimKinds) }
 
+// column returns the one whose record can confirm the claim.
+func (c claim) column() int {
+	if c.kind() == skipClaim {
+		return dataColumn
+	}
+	return c.kind()
+}
+
 // by returns the kit that makes the claim. It is zero for a fact, which therefore sorts before the claims that it confirms.
 func (c claim) by() hlc.Timestamp { return hlc.Timestamp(c[2]) }
 func (c claim) fact() claim       { return claim{c[0], c[1]} }
@@ -67,7 +75,7 @@ func (g *Group) scrubLive(step func() error) error {
 	if settle := g.store.opts.SettleTime; settle > 0 && g.eager() { // most of the newer kits will soon be garbage
 		s.span.UpTo = g.Applied().Stamp - min(g.Applied().Stamp, hlc.Timestamp(settle))
 	}
-	if err := s.compareInOrder(); err == nil || s.stopped != nil {
+	if err := s.compareInOrder(func() error { return s.eachKit(s.takeApart) }, s.confirm); err == nil || s.stopped != nil {
 		return err
 	}
 	// This needs no file, and meets any other error again.
@@ -84,11 +92,12 @@ func (s *kitScrub) eachKit(visit func(version hlc.Timestamp, encoded []byte) err
 	})
 }
 
-func (s *kitScrub) compareInOrder() error {
+// compareInOrder has collect add claims, and passes confirm those that are no facts, in order.
+func (s *kitScrub) compareInOrder(collect func() error, confirm func([]claim) error) error {
 	limit := min(s.group.store.opts.CacheBytes/claimsDivisor/claimBytes+1, maxHeldClaims)
 	s.claims = extsort.Sorter{Limit: int(limit), Create: s.group.createClaimsFile, Step: s.step}
 	defer s.claims.Close()
-	if err := s.eachKit(s.takeApart); err != nil {
+	if err := collect(); err != nil {
 		return err
 	}
 	var fact claim
@@ -102,7 +111,7 @@ func (s *kitScrub) compareInOrder() error {
 			}
 		}
 		for some := range slices.Chunk(open, PrefetchBatch) {
-			if err := cmp.Or(s.confirm(some), s.step()); err != nil {
+			if err := cmp.Or(confirm(some), s.step()); err != nil {
 				return err
 			}
 		}
@@ -110,9 +119,9 @@ func (s *kitScrub) compareInOrder() error {
 	})
 }
 
-// takeApart adds a kit's claims, which at or below the floor are facts.
-func (s *kitScrub) takeApart(version hlc.Timestamp, encoded []byte) (err error) {
-	r, by := s.reader, above(version, s.span.After)
+// addClaims opens a kit in the reader, adds its claims, and reports whether it is well formed. If by is zero, they are facts.
+func (s *kitScrub) addClaims(version hlc.Timestamp, encoded []byte, by hlc.Timestamp) (consistent bool, err error) {
+	r := s.reader
 	r.forget()
 	r.kit.encoded = append(r.kit.encoded[:0], encoded...)
 	consistent, skips := r.kit.decode(version), r.kit.skips
@@ -133,6 +142,13 @@ func (s *kitScrub) takeApart(version hlc.Timestamp, encoded []byte) (err error) 
 		}
 		add(s.ofSkip(skips[i], skips[i+1]))
 	}
+	return consistent, err
+}
+
+// takeApart adds a kit's claims, which at or below the floor are facts.
+func (s *kitScrub) takeApart(version hlc.Timestamp, encoded []byte) error {
+	r, by := s.reader, above(version, s.span.After)
+	consistent, err := s.addClaims(version, encoded, by)
 	if err != nil || by == 0 {
 		return err
 	}
@@ -152,40 +168,42 @@ func (s *kitScrub) ofSkip(version, skip hlc.Timestamp) claim {
 	return claim{uint64(version), maphash.Comparable(s.seed, skip)/claimKinds*claimKinds + skipClaim}
 }
 
-// confirm reads the history of some neighbouring claims, and compares the kits of those that it does not bear out.
-func (s *kitScrub) confirm(claims []claim) (err error) {
+// addFacts notes the claims that a record of history confirms.
+func (s *kitScrub) addFacts(facts map[claim]bool, column int, version hlc.Timestamp, record []byte) {
+	facts[s.ofRecord(column, version, record)] = true
+	if column != dataColumn {
+		return
+	}
+	if l, err := decodeRevision(version, record); err == nil {
+		facts[s.ofSkip(version, l.skip)] = true
+	}
+}
+
+// unconfirmed reads the local history of some neighbouring claims, and returns those that it has not borne out. Some may be true.
+func (s *kitScrub) unconfirmed(claims []claim) []claim {
 	g, facts := s.group, make(map[claim]bool, 2*len(claims))
 	var versions [columnCount][]hlc.Timestamp
 	local := g.LocalFrom()
 	for _, c := range claims {
-		column := c.kind()
-		if column == skipClaim {
-			column = dataColumn
-		}
 		if c.version() >= local {
-			versions[column] = append(versions[column], c.version())
+			versions[c.column()] = append(versions[c.column()], c.version())
 		}
 	}
 	for column, col := range g.columns {
-		col.Gather(versions[column], func(version hlc.Timestamp, record []byte) {
-			facts[s.ofRecord(column, version, record)] = true
-			if column != dataColumn {
-				return
-			}
-			if l, err := decodeRevision(version, record); err == nil {
-				facts[s.ofSkip(version, l.skip)] = true
-			}
-		})
+		col.Gather(versions[column], func(version hlc.Timestamp, record []byte) { s.addFacts(facts, column, version, record) })
 	}
+	return slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return facts[c.fact()] })
+}
+
+// confirm compares the kits of the unconfirmed claims.
+func (s *kitScrub) confirm(claims []claim) (err error) {
 	var doubted []hlc.Timestamp
-	for _, c := range claims {
-		if !facts[c.fact()] {
-			doubted = append(doubted, c.by())
-		}
+	for _, c := range s.unconfirmed(claims) {
+		doubted = append(doubted, c.by())
 	}
 	for _, version := range union(doubted, nil) {
 		var encoded []byte
-		g.readKits([]hlc.Timestamp{version}, func(_ hlc.Timestamp, kit []byte) { encoded = slices.Clone(kit) })
+		s.group.readKits([]hlc.Timestamp{version}, func(_ hlc.Timestamp, kit []byte) { encoded = slices.Clone(kit) })
 		if encoded != nil { // or a sweep has dropped it since
 			err = s.compareAlone(version, encoded)
 		}

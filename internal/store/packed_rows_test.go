@@ -81,6 +81,9 @@ func TestAPowerLossAtAnyWriteOfShrinkingChangesNoAnswer(t *testing.T) {
 	}
 	a.checkAll(t, g, a.log.last().after)
 	a.checkCounts(t, g)
+	files := indexFiles(g)
+	requireNoForgery(t, g)
+	same(t, "the stubs after their check", indexFiles(g), files)
 }
 
 // The healing replica's copy is older than what its peer has evicted and packed, and it asks another peer for every other reply.

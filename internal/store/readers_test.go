@@ -201,6 +201,7 @@ func TestIndexGivesTheSameAnswersWhateverBecomesOfItsFiles(t *testing.T) {
 			default:
 				d.checkReaders(t, g)
 				d.checkCounts(t, g)
+				same(t, "the forged index", must(g.index.Check(noStep))(t), nil)
 			}
 			same(t, "the group is damaged", g.Damaged(), false)
 		}

@@ -111,6 +111,19 @@ func newValueCache(bytes int64) *valueCache {
 	return c
 }
 
+// forget makes every entry a miss. Those that are lent stay where they are.
+func (c *valueCache) forget() {
+	for i := range c {
+		c[i].mu.Lock()
+		for set := range c[i].index {
+			for slot := range c[i].index[set] {
+				atomic.StoreUint64(&c[i].index[set][slot], 0) // preload takes no lock
+			}
+		}
+		c[i].mu.Unlock()
+	}
+}
+
 func (c *valueCache) ringOf(hash keyHash) *valueRing { return &c[hash[1]%valueRings] }
 
 func (r *valueRing) setOf(hash keyHash) *slotSet {

@@ -7,5 +7,5 @@
   - The live state and the index of reads are derived, and `verify` does not check them.
   - By their sizes, the catalogs described only segments that had left for the archive. Those entries are never read again. The entries of local segments are checked.
 - **Fix:** No code changed. [The manual](../../docs/evidence.md#what-it-does-not-prove) now states the first two.
-- **Left:** A derived file that is forged with good checksums [can change answers while `verify` passes](forged-derived-file-passes-verify.md).
+- **Since:** `verify` checks them too, as one that is forged with good checksums [could change answers](forged-derived-file-passes-verify.md).
 - **Test:** `store.TestACheckOfTheFilesNoticesHarmToTheCatalogOfAnOpenStore`, which passed at once.

@@ -13,6 +13,9 @@ const (
 
 	// The store.
 
+	// DerivedChecks has verify ask each replica to compare its derived files with its history.
+	DerivedChecks Feature = 5
+
 	// Replication and recovery.
 
 	// Seams has a layout say what its restore may have lost.

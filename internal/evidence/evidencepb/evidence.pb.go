@@ -7,6 +7,7 @@
 package evidencepb
 
 import (
+	recantpb "github.com/harbor-mutual/recant/recantpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -563,11 +564,101 @@ func (x *RowFiles) GetCaller() string {
 	return ""
 }
 
+// DerivedRequest has a replica compare its live state and its index of reads with its history.
+type DerivedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        string                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DerivedRequest) Reset() {
+	*x = DerivedRequest{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DerivedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DerivedRequest) ProtoMessage() {}
+
+func (x *DerivedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DerivedRequest.ProtoReflect.Descriptor instead.
+func (*DerivedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DerivedRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+type Forgeries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only its kind and its span.
+	Found         []*recantpb.Alteration `protobuf:"bytes,1,rep,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgeries) Reset() {
+	*x = Forgeries{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgeries) ProtoMessage() {}
+
+func (x *Forgeries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgeries.ProtoReflect.Descriptor instead.
+func (*Forgeries) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Forgeries) GetFound() []*recantpb.Alteration {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 var File_internal_evidence_evidencepb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"\n" +
-	"+internal/evidence/evidencepb/evidence.proto\x12\x0frecant.evidence\"3\n" +
+	"+internal/evidence/evidencepb/evidence.proto\x12\x0frecant.evidence\x1a\x17recantpb/evidence.proto\"3\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xcb\x01\n" +
@@ -605,7 +696,11 @@ const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"8\n" +
 	"\bRowFiles\x12\x14\n" +
 	"\x05below\x18\x01 \x01(\x04R\x05below\x12\x16\n" +
-	"\x06caller\x18\x02 \x01(\tR\x06callerB>Z<github.com/harbor-mutual/recant/internal/evidence/evidencepbb\x06proto3"
+	"\x06caller\x18\x02 \x01(\tR\x06caller\"(\n" +
+	"\x0eDerivedRequest\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\tR\x06caller\"8\n" +
+	"\tForgeries\x12+\n" +
+	"\x05found\x18\x01 \x03(\v2\x15.recant.v1.AlterationR\x05foundB>Z<github.com/harbor-mutual/recant/internal/evidence/evidencepbb\x06proto3"
 
 var (
 	file_internal_evidence_evidencepb_evidence_proto_rawDescOnce sync.Once
@@ -619,26 +714,30 @@ func file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidencepb_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
-	(*Place)(nil),          // 0: recant.evidence.Place
-	(*DigestRequest)(nil),  // 1: recant.evidence.DigestRequest
-	(*HistoryRequest)(nil), // 2: recant.evidence.HistoryRequest
-	(*History)(nil),        // 3: recant.evidence.History
-	(*Spans)(nil),          // 4: recant.evidence.Spans
-	(*Digest)(nil),         // 5: recant.evidence.Digest
-	(*TablesRequest)(nil),  // 6: recant.evidence.TablesRequest
-	(*Tables)(nil),         // 7: recant.evidence.Tables
-	(*RowFiles)(nil),       // 8: recant.evidence.RowFiles
+	(*Place)(nil),               // 0: recant.evidence.Place
+	(*DigestRequest)(nil),       // 1: recant.evidence.DigestRequest
+	(*HistoryRequest)(nil),      // 2: recant.evidence.HistoryRequest
+	(*History)(nil),             // 3: recant.evidence.History
+	(*Spans)(nil),               // 4: recant.evidence.Spans
+	(*Digest)(nil),              // 5: recant.evidence.Digest
+	(*TablesRequest)(nil),       // 6: recant.evidence.TablesRequest
+	(*Tables)(nil),              // 7: recant.evidence.Tables
+	(*RowFiles)(nil),            // 8: recant.evidence.RowFiles
+	(*DerivedRequest)(nil),      // 9: recant.evidence.DerivedRequest
+	(*Forgeries)(nil),           // 10: recant.evidence.Forgeries
+	(*recantpb.Alteration)(nil), // 11: recant.v1.Alteration
 }
 var file_internal_evidence_evidencepb_evidence_proto_depIdxs = []int32{
-	0, // 0: recant.evidence.DigestRequest.start:type_name -> recant.evidence.Place
-	0, // 1: recant.evidence.Digest.end:type_name -> recant.evidence.Place
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: recant.evidence.DigestRequest.start:type_name -> recant.evidence.Place
+	0,  // 1: recant.evidence.Digest.end:type_name -> recant.evidence.Place
+	11, // 2: recant.evidence.Forgeries.found:type_name -> recant.v1.Alteration
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_evidence_evidencepb_evidence_proto_init() }
@@ -652,7 +751,7 @@ func file_internal_evidence_evidencepb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidencepb_evidence_proto_rawDesc), len(file_internal_evidence_evidencepb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,9 +32,7 @@ func (x *Index) writeTotals(out *pageWriter, span Range, inputs []*input, pace f
 				labels.add(piece.Counts[i])
 			}
 			if i < len(piece.Hours) {
-				c := piece.Hours[i]
-				c.Labels = Labels{Via: c.Via, System: c.System}
-				hours.add(c)
+				hours.add(byVia(piece.Hours[i]))
 			}
 			if i%countsPerPace == 0 {
 				paceErr = pace()
@@ -53,6 +51,12 @@ func (x *Index) writeTotals(out *pageWriter, span Range, inputs []*input, pace f
 		}
 	}
 	return writeCounts(out, span, hours, labels), nil
+}
+
+// byVia leaves a count the labels that the totals by hour have.
+func byVia(c Count) Count {
+	c.Labels = Labels{Via: c.Via, System: c.System}
+	return c
 }
 
 // Counted counts all the changes since the last Counted, up to a version, in two ways.

@@ -119,14 +119,19 @@ func (r *run) visit(data []byte, visit Visitor) {
 	}
 }
 
-// Check reads every finished file whole, marks those that are bad, and visits the records. It stops at visit's first error.
+// Check reads every finished file whole, marks those that are bad, and visits the records in its part's range. It stops at visit's first error.
 // It keeps no index that was not in memory before.
 func (d *Dir) Check(bypass bool, visit func(version hlc.Timestamp, record []byte) error) error {
 	for _, p := range d.list.Load().parts {
-		if !p.file.size.Load().finished || !p.file.acquire() {
+		if !p.file.size.Load().finished || p.file.forged.Load() || !p.file.acquire() {
 			continue
 		}
-		sound, err := p.file.check(bypass, visit)
+		sound, err := p.file.check(bypass, func(version hlc.Timestamp, record []byte) error {
+			if version <= p.after || version > p.upTo {
+				return nil
+			}
+			return visit(version, record)
+		})
 		p.file.release()
 		if err != nil {
 			return err

@@ -111,8 +111,11 @@ func (a *app) printVerification(v *recantpb.Verification) {
 	}
 	if len(v.Alterations) > 0 {
 		what := "history differs from the checkpoint of " + timeText(v.Cut)
-		if v.Alterations[0].Kind == evidence.RowsDiffer { // those come last
+		switch v.Alterations[0].Kind { // these come last
+		case evidence.RowsDiffer:
 			what = "history is intact, but replicas differ in their rows of rollbacks, retries or suspensions"
+		case evidence.LiveDiffers, evidence.IndexDiffers:
+			what = "history is intact, but files that are read in place of it disagreed with it, and are being built again"
 		}
 		a.printf("ALTERED: %s. The first difference on each replica:\n", what)
 		rows := [][]string{heading("node", "shards", "kind", "version", "key", "actor", "later spans")}

@@ -46,8 +46,28 @@ func (f folder) ReadPart(_ context.Context, name string, offset, length int64, w
 	return readPart(file, offset, length, w)
 }
 
-// ReadBeside implements Mounted. It follows the folder's name only once.
+// ReadBeside implements Mounted.
 func (f folder) ReadBeside(witness, name string, length int64, w io.Writer) error {
+	return f.beside(witness, name, func(file *os.File) error { return readPart(file, 0, length, w) })
+}
+
+// ListBeside implements Mounted.
+func (f folder) ListBeside(witness, section string) (names []string, err error) {
+	err = f.beside(witness, section, func(dir *os.File) (err error) {
+		names, err = dir.Readdirnames(0)
+		return err
+	})
+	for i := range names {
+		names[i] = section + "/" + names[i]
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return names, err
+}
+
+// beside opens a file in a place that has the witness. It follows the folder's name only once.
+func (f folder) beside(witness, name string, use func(*os.File) error) error {
 	dir, err := os.Open(string(f))
 	var found *os.File
 	if err == nil {
@@ -65,7 +85,7 @@ func (f folder) ReadBeside(witness, name string, length int64, w io.Writer) erro
 		return err
 	}
 	defer file.Close()
-	return readPart(file, 0, length, w)
+	return use(file)
 }
 
 func readPart(file *os.File, offset, length int64, w io.Writer) (err error) {

@@ -30,6 +30,8 @@ type Shelf interface {
 type Mounted interface {
 	// ReadBeside is ReadPart from the start, in a place that also has the object witness. Any other gives ErrElsewhere.
 	ReadBeside(witness, name string, length int64, w io.Writer) error
+	// ListBeside returns the whole names of a section's objects, in the same way.
+	ListBeside(witness, section string) ([]string, error)
 }
 
 // ErrElsewhere is explained at ReadBeside.

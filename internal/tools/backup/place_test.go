@@ -3,6 +3,8 @@ package backup_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -116,4 +118,50 @@ func TestABackupFailsIfItsFolderGoesFromUnderIt(t *testing.T) {
 	}
 	original.take(to)
 	wantSoundNewest(t, to)
+}
+
+// blinking is a folder that is unmounted from just before the write to a section until just before the pieces are next listed.
+type blinking struct {
+	shelf.Shelf
+	name, mounted, under, section string
+}
+
+func (b blinking) leadTo(dir string) {
+	must(0, errors.Join(os.RemoveAll(b.name), os.Symlink(dir, b.name)))
+}
+
+func (b blinking) Put(ctx context.Context, name string, content []byte) error {
+	if strings.HasPrefix(name, b.section+"/") {
+		b.leadTo(b.under)
+	}
+	return b.Shelf.Put(ctx, name, content)
+}
+
+func (b blinking) List(ctx context.Context, section string) (map[string]int64, error) {
+	if section == "pieces" {
+		b.leadTo(b.mounted)
+	}
+	return b.Shelf.List(ctx, section)
+}
+
+func (b blinking) ListBeside(witness, section string) ([]string, error) {
+	b.leadTo(b.mounted)
+	return b.Shelf.(shelf.Mounted).ListBeside(witness, section)
+}
+
+func (b blinking) ReadBeside(witness, name string, length int64, w io.Writer) error {
+	return b.Shelf.(shelf.Mounted).ReadBeside(witness, name, length, w)
+}
+
+func TestABackupFailsIfItsFolderIsGoneForJustTheLastWrites(t *testing.T) {
+	original := start(t, 1)
+	original.put("loader", 100)
+	for _, section := range []string{"backups", "series", "none"} {
+		name := filepath.Join(t.TempDir(), "place")
+		place := blinking{folderShelf(name), name, t.TempDir(), t.TempDir(), section}
+		place.leadTo(place.mounted)
+		if _, err := backup.Take(t.Context(), original.Backups(), place, false, &backup.Progress{}); (err == nil) != (section == "none") {
+			t.Errorf("gone for the write to %s, the backup gives %v", section, err)
+		}
+	}
 }

@@ -17,8 +17,12 @@ import (
 // by that backup's ID and its cluster's, so a listing shows which series is newest, and whose the place is.
 const seriesSection = "series"
 
+func (b *Backup) seriesLabel() string {
+	return fmt.Sprintf("%s/%s-%s", seriesSection, b.Cut(), b.Checkpoint.Cluster)
+}
+
 func (b *Backup) labelSeries(ctx context.Context) error {
-	return b.shelf.Put(ctx, fmt.Sprintf("%s/%s-%s", seriesSection, b.Cut(), b.Checkpoint.Cluster), []byte("\n"))
+	return b.shelf.Put(ctx, b.seriesLabel(), []byte("\n"))
 }
 
 // contents is what a place held as a backup began.

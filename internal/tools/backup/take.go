@@ -110,7 +110,8 @@ func (t *taker) finish(ctx context.Context) ([]hlc.Timestamp, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkListed(ctx, groups); err != nil {
+	pieces := t.pieceNames(groups)
+	if err := t.checkListed(ctx, pieceSection, pieces, ""); err != nil {
 		return nil, err
 	}
 	if err := t.save(ctx, groups); err != nil {
@@ -122,34 +123,49 @@ func (t *taker) finish(ctx context.Context) ([]hlc.Timestamp, error) {
 	} else if !slices.Contains(ids, t.Cut()) {
 		return nil, fmt.Errorf("the place took %s, and does not list it", manifestName(t.Cut()))
 	}
-	// A folder may have been unmounted since, and the manifest then lies where its pieces do not.
-	if err := t.checkListed(ctx, groups); err != nil {
-		return nil, err
+	if t.Series == t.Checkpoint.Cut {
+		if err := t.labelSeries(ctx); err != nil {
+			return nil, err
+		}
+		if err := t.checkListed(ctx, seriesSection, []string{t.seriesLabel()}, manifestName(t.Cut())); err != nil {
+			return nil, err
+		}
 	}
-	if t.Series != t.Checkpoint.Cut {
-		return ids, nil
-	}
-	return ids, t.labelSeries(ctx)
+	// A folder may have been unmounted meanwhile, and the manifest then lies where its pieces do not.
+	return ids, t.checkListed(ctx, pieceSection, pieces, manifestName(t.Cut()))
 }
 
-// checkListed requires every piece that the backup rests on, whichever run wrote it. stored is withLists' result.
-func (t *taker) checkListed(ctx context.Context, stored []group) error {
-	listed, err := t.shelf.List(ctx, pieceSection)
-	if err != nil {
-		return err
-	}
+// pieceNames returns those of every piece that the backup rests on, whichever run wrote it. stored is withLists' result.
+func (t *taker) pieceNames(stored []group) (names []string) {
 	for i, g := range t.Groups {
-		pieces := slices.Concat(g.Rows, stored[i].Older)
-		for _, r := range g.History {
-			pieces = append(pieces, r.Piece)
+		for _, p := range slices.Concat(g.Rows, stored[i].Older) {
+			names = append(names, p.name())
 		}
-		for _, p := range pieces {
-			if listed[p.name()] == 0 {
-				return fmt.Errorf("the place took %s, and does not list it; see that it is mounted, and back up again", p.name())
-			}
+		for _, r := range g.History {
+			names = append(names, r.Piece.name())
 		}
 	}
-	return nil
+	return names
+}
+
+// checkListed requires a section to have some objects. Given a witness, a folder must have them in the very place that has that.
+func (t *taker) checkListed(ctx context.Context, section string, names []string, witness string) (err error) {
+	listed := map[string]int64{}
+	if folder, ok := t.shelf.(shelf.Mounted); ok && witness != "" {
+		var beside []string
+		if beside, err = folder.ListBeside(witness, section); errors.Is(err, shelf.ErrElsewhere) {
+			names, err = []string{witness}, nil
+		}
+		for _, name := range beside {
+			listed[name] = 1
+		}
+	} else {
+		listed, err = t.shelf.List(ctx, section)
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return listed[name] == 0 }); i >= 0 && err == nil {
+		return fmt.Errorf("the place took %s, and does not list it; see that it is mounted, and back up again", names[i])
+	}
+	return err
 }
 
 func eachGroup(ctx context.Context, groups []group, do func(ctx context.Context, g int) error) error {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -67,15 +68,37 @@ func openBucket(path string, c S3Config, stall time.Duration) (Shelf, error) {
 		}
 		return watchedConn{conn, stall}, nil
 	}
-	// For AWS, the library calls the host of the region, whatever the endpoint, and by default its dual-stack name.
+	region, err := regionOf(endpoint, c.Region)
+	if err != nil {
+		return nil, err
+	}
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: secure, Transport: transport, Region: cmp.Or(c.Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+		Creds: keys, Secure: secure, Transport: cmp.Or[http.RoundTripper](c.transport, transport), Region: region,
 	})
 	if err != nil {
 		return nil, recantpb.Invalidf("the S3 endpoint: %v", err)
 	}
-	b.client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	b.client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack.")) // for AWS, the library would take that name unasked
 	return b, nil
+}
+
+const defaultRegion = "us-east-1"
+
+// regionOf lets the endpoint decide, since for AWS the library calls the region's host, whatever the endpoint. If it does
+// not know the region it calls that of us-east-1, which shows in an address that it only signs.
+func regionOf(endpoint *url.URL, given string) (string, error) {
+	region := cmp.Or(s3utils.GetRegionFromURL(*endpoint), given, defaultRegion)
+	if !s3utils.IsAmazonEndpoint(*endpoint) || region == defaultRegion {
+		return region, nil
+	}
+	signer, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4("none", "none", ""), Secure: true, Transport: noNetwork{}, Region: region})
+	if err != nil {
+		return "", recantpb.Invalidf("the S3 endpoint: %v", err)
+	}
+	if u, err := signer.PresignedGetObject(context.Background(), "bucket", "object", time.Second, nil); err == nil && strings.Contains(u.Host, "."+defaultRegion+".") {
+		return "", recantpb.Invalidf("this release does not know AWS's region %q, and would call %s in its place", region, defaultRegion)
+	}
+	return region, nil
 }
 
 // watchedConn fails once nothing has moved either way for a while. A deadline also covers a call that is already waiting.

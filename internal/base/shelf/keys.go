@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 
@@ -16,7 +17,7 @@ import (
 type S3Config struct {
 	// Endpoint is a URL with no path, such as https://s3.eu-west-1.amazonaws.com.
 	Endpoint string
-	// Region, if it is empty, is the one in an AWS endpoint's name, or else us-east-1.
+	// Region is for an endpoint whose name has none. If it is empty too, it is us-east-1.
 	Region string
 
 	// The keys come from the first of these that is set. All but the first are asked again before their keys expire.
@@ -27,6 +28,9 @@ type S3Config struct {
 	WebIdentityFile, STSEndpoint string
 	// ContainerEndpoint and InstanceEndpoint hand out the keys of a container's or a machine's role.
 	ContainerEndpoint, InstanceEndpoint string
+
+	// transport, in tests, takes the place of the network.
+	transport http.RoundTripper
 }
 
 // S3FromEnvironment returns what the AWS_ variables say.
@@ -46,7 +50,7 @@ func (c S3Config) keys() (*credentials.Credentials, error) {
 		return credentials.NewStaticV4(c.AccessKey, c.SecretKey, c.SessionToken), nil
 	case c.KeysFile != "":
 		// Keys that are written in the file name no expiry, so the library reads it for each request.
-		return credentials.NewFileAWSCredentials(c.KeysFile, ""), nil
+		return newProfileKeys(c.KeysFile), nil
 	case c.WebIdentityFile != "":
 		if u, ok := webAddress(c.STSEndpoint); !ok || inTheClear(u) {
 			return nil, recantpb.Invalidf("AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ENDPOINT_URL_STS, such as https://sts.eu-west-1.amazonaws.com; beyond loopback, use https")

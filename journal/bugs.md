@@ -210,3 +210,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A field of the layout could be dropped with no error](bugs/layout-drops-new-field.md).
 - [After a restore that lost writes, no answer said so](bugs/restore-names-no-gap.md).
 - [The storms did not count a damaged store as a lost disk](bugs/storm-misses-damaged-store.md).
+- [A backup could succeed with its manifest under the mount point](bugs/manifest-under-mount-point.md).
+- [The S3 library called hosts that nobody had named](bugs/s3-library-calls-unnamed-hosts.md).

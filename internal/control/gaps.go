@@ -34,7 +34,10 @@ func (c *Control) closeSeam(ctx context.Context, r *replica.Replica) {
 			return nil
 		})
 	}
-	for c.host.Layout().CheckSeam() != nil && (c.host.Clock.Ready() != nil || c.update(ctx, r, withGap) != nil) && wait.Sleep(ctx, seamRetry) {
+	for c.host.Layout().CheckSeam() != nil {
+		if c.host.Clock.Ready() == nil && c.update(ctx, r, withGap) == nil || !wait.Sleep(ctx, seamRetry) {
+			return
+		}
 	}
 }
 

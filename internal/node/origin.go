@@ -73,7 +73,7 @@ func (n *node) recordOrigin(ctx context.Context, recs *records.Records) error {
 		}
 	}
 	if n.repairs.AwaitRepair(ctx) != nil { // so a ready node shows the gap's rollback
-		return nil
+		return nil //nolint:nilerr // the node is stopping
 	}
 	n.origin.Store(nil)
 	return n.FS.Remove(n.FS.PathJoin(n.Dir, originFile)) // if a crash brings it back, the record is found

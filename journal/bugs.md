@@ -202,6 +202,11 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A spreadsheet's formula replaced a record with 0](bugs/formula-zero-replaces-record.md).
 - [In a value column, the amount 1.250 was stored as 1.25](bugs/value-column-misreads-grouped-amount.md).
 - [A key template could not make a partition's key](bugs/key-template-cannot-make-partition.md).
+- [An export's time was not the change's](bugs/export-time-is-not-the-changes.md).
+- [Merge deleted a record without saying so](bugs/merge-deletes-unannounced.md).
+- [A bulk merge said that it erased later work](bugs/bulk-merge-claims-erased-work.md).
+- [A rollback's page went on showing a lifted suspension](bugs/lifted-suspension-stays-on-page.md).
+- [A misspelt key in the console's file of resolves passed as settled](bugs/misspelt-key-passes-in-file.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).
 - [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -49,6 +50,8 @@ type progress struct {
 	Digest   []byte `json:"digest"`
 	// Limit, unless it is zero, is how many rows' lines have been found to fit a page.
 	Limit uint32 `json:"limit,omitzero"`
+	// Txn says that a CSV has that column. Nodes of the last release may write any page of one that has not.
+	Txn bool `json:"txn,omitzero"`
 
 	// signer is the one with which the export began.
 	signer *Signer
@@ -90,6 +93,10 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 	if err != nil {
 		return nil, err
 	}
+	if req.Cursor == "" {
+		p.Txn = form.Format == FormatCSV && n.router.Layout().Has(format.NamedTxns)
+	}
+	form.sheet.NoTxn = !p.Txn
 	rows, lines, err := p.nextLines(req, form, audit)
 	if err != nil {
 		return nil, err

@@ -68,7 +68,6 @@ func newLineWriter(req *recantpb.ExportRequest) (w *lineWriter, err error) {
 	if w.sheet.Zone, err = readable.ParseZone(w.Zone); err != nil {
 		return nil, recantpb.Invalidf("%v", err)
 	}
-	w.columns = w.sheet.Columns()
 	return w, nil
 }
 
@@ -77,7 +76,7 @@ func (w *lineWriter) begin(page *bytes.Buffer, first bool) error {
 	if w.Format != FormatCSV {
 		return nil
 	}
-	if w.out, w.cellsCut = csv.NewWriter(page), 0; !first {
+	if w.out, w.columns, w.cellsCut = csv.NewWriter(page), w.sheet.Columns(), 0; !first {
 		return nil
 	}
 	page.WriteString(readable.ByteOrderMark)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -15,6 +15,8 @@ type Changes struct {
 	Zone *time.Location
 	// Before and Fields add those columns.
 	Before, Fields bool
+	// NoTxn leaves out that column, as the last release does.
+	NoTxn bool
 }
 
 // Columns returns the sheet's headings.
@@ -26,7 +28,10 @@ func (s Changes) Columns() []string {
 	if s.Fields {
 		columns = append(columns, "fields")
 	}
-	return append(columns, "scans") // last, so that a reader who counts columns finds the others
+	if columns = append(columns, "scans"); s.NoTxn { // these come last, so that a reader who counts columns finds the others
+		return columns
+	}
+	return append(columns, "txn")
 }
 
 // Row returns a change's text for each column.
@@ -38,7 +43,10 @@ func (s Changes) Row(c *recantpb.Change) []string {
 	if s.Fields {
 		row = append(row, fieldsText(c))
 	}
-	return append(row, Scans(c.Scans))
+	if row = append(row, Scans(c.Scans)); s.NoTxn {
+		return row
+	}
+	return append(row, c.Txn)
 }
 
 // fieldsText describes a change's fields in full, for one cell.
@@ -60,7 +68,7 @@ func changeCells(c *recantpb.Change, zone *time.Location) []string {
 		reads[i] = Ref(read)
 	}
 	return []string{
-		Moment(hlc.Timestamp(c.Version), zone), Version(c.Version), c.Key, c.Actor, c.Via, apijson.Name(c.Op), Version(c.Prev),
+		Moment(change.CommitOf(c.Version, c.Txn), zone), Version(c.Version), c.Key, c.Actor, c.Via, apijson.Name(c.Op), Version(c.Prev),
 		strings.Join(reads, " "), c.Run, c.Reason, c.Rollback, Version(c.Restores), string(c.Value),
 	}
 }

@@ -93,7 +93,38 @@ func TestEachRecordsFateIsShownBeforeConfirming(t *testing.T) {
 		"merge": aMergeDeletesOneAndLeavesAnother, "large": aKeepInALargeUnitSettlesOne, "set": aSetWarnsAndDividesNothing,
 		"moved": aLinkedEditIsShownAfterARefusal, "alone": aJobSaysThatItDivides, "stuck": aMergeIsOfferedOnlyToAWholeSet,
 		"review": theListFollowsAResolve, "plan": theKeysSayWhichAreDeleted, "outside": aForecastKeepsToTheTokensPrefixes,
+		"own": aMergeSaysThatItDeletesItsOwnRecord, "bulk": aBulkMergeErasesNoLaterWork,
 	})
+}
+
+func aMergeSaysThatItDeletesItsOwnRecord(k *books) {
+	k.charge()
+	k.clerk(k.patch("account", object{"phone": "555"}))
+	k.undoAndOpen("line")
+	k.press("Merge…")
+	k.see("This deletes the record", "Afterwards No record", "own/account Is changed")
+	k.inspect("fates-merge-deletes")
+	k.press("Cancel")
+	k.open("conflict?id=" + k.id + "&key=own/account")
+	k.press("Merge…")
+	k.see("This deletes 1 linked record")
+	k.lacks("This deletes the record")
+}
+
+func aBulkMergeErasesNoLaterWork(k *books) {
+	k.charge()
+	k.clerk(k.patch("account", object{"phone": "555"}))
+	k.rollBack(false, "complete")
+	k.open("review?id=" + k.id + "&kind=edited&mergeable=true")
+	k.press("Resolve all 1…")
+	k.typeInto("reason", "checked"+kb.Enter)
+	k.see("This would delete records", "Would delete 1 record", "include any records that transactions link")
+	k.lacks("later work")
+	k.inspect("fates-bulk-merge")
+	k.press("Resolve 2…")
+	k.press("Resolve them")
+	k.see("This deleted records")
+	k.lacks("later work")
 }
 
 func aMergeDeletesOneAndLeavesAnother(k *books) {

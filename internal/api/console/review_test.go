@@ -121,7 +121,14 @@ func TestAPlanShowsThatItSuspendedAnActor(t *testing.T) {
 	b.lacks("Started by", "Undo this rollback", "Open conflicts")
 	b.press("Lift…")
 	b.press("Lift the suspension")
-	b.await("the suspension to go", func() bool { return !strings.Contains(b.text(), "job is suspended") })
+	lifted := func() bool { return !strings.Contains(b.text(), "job is suspended") }
+	b.await("the suspension to go", lifted)
+
+	// The page follows what others do, too.
+	call[object](s, "PUT", "/v1/suspensions/job", object{})
+	b.see("job is suspended")
+	call[object](s, "DELETE", "/v1/suspensions/job", nil)
+	b.await("the second suspension to go", lifted)
 }
 
 func TestErrorsSpeakTheConsolesLanguage(t *testing.T) {
@@ -233,7 +240,7 @@ func TestAChangeShowsTheScansThatItDeclared(t *testing.T) {
 	b.inspect("timeline-scan")
 	b.press("Open in Audit")
 	b.press("Export…")
-	if _, rows := b.exportCSV(); rows[0][len(rows[0])-1] != fmt.Sprint(`"claim/"("claim/1","claim/2"]@`, page["as_of"]) {
+	if _, rows := b.exportCSV(); rows[0][len(rows[0])-2] != fmt.Sprint(`"claim/"("claim/1","claim/2"]@`, page["as_of"]) {
 		t.Errorf("the export has the row %q", rows[0])
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
@@ -34,4 +35,15 @@ func TestAPartitionIsAddedAndATransactionIsShownWhole(t *testing.T) {
 	b.see(made.Txn)
 	b.press(made.Txn)
 	b.see("Changed together", "account/{c1}/cash")
+
+	b.open("audit?txn=" + made.Txn)
+	b.press("Export…")
+	_, rows := b.exportCSV()
+	commit, err := hlc.Parse(made.Txn[:16])
+	check(t, err)
+	for i := range 2 {
+		if row := rows[i]; row[0] != commit.Time().Format(hlc.TimeLayout) || row[len(row)-1] != made.Txn {
+			t.Errorf("of the transaction %s, the export has %q", made.Txn, row)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package apijson
 import (
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -131,7 +132,7 @@ func changeForm(c *recantpb.Change) any {
 		Fields        []*recantpb.FieldChange `json:"fields,omitempty"`
 		FieldsOmitted uint32                  `json:"fields_omitted,omitzero"`
 	}{
-		c.Key, version(c.Version), instant(c.Version), c.Actor, c.Via, Name(c.Op), version(c.Prev),
+		c.Key, version(c.Version), instant(change.CommitOf(c.Version, c.Txn)), c.Actor, c.Via, Name(c.Op), version(c.Prev),
 		mapped(c.Reads, refForm), mapped(c.Scans, scanRangeForm), c.Run, c.Reason, c.Rollback, version(c.Restores), c.Txn, document(c.Value),
 		document(c.Before), c.Fields, c.FieldsOmitted,
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -204,7 +205,7 @@ func pathStepForm(s *recantpb.PathStep) any {
 		Run     string   `json:"run,omitzero"`
 		Omitted uint64   `json:"omitted,omitzero"`
 		Target  bool     `json:"target,omitzero"`
-	}{authored{s.Key, version(s.Version), instant(s.Version), s.Actor}, Name(s.Op), s.Run, s.Omitted, s.Target}
+	}{authored{s.Key, version(s.Version), instant(change.CommitOf(s.Version, s.Txn)), s.Actor}, Name(s.Op), s.Run, s.Omitted, s.Target}
 }
 
 func pathForm(p *recantpb.ConflictPath) any {

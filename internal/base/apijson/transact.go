@@ -6,6 +6,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -66,6 +67,6 @@ func transactedForm(r *recantpb.TransactResponse) any {
 		Txn     string   `json:"txn,omitzero"`
 		Results []Result `json:"results"`
 	}{r.Txn, mapped(r.Results, func(made *recantpb.Ref) Result {
-		return ResultOf(made.Key, &recantpb.WriteResult{Version: made.Version, OutOfTurn: slices.Contains(r.OutOfTurnKeys, made.Key)})
+		return Result{Key: made.Key, Version: version(made.Version), Time: instant(change.CommitOf(made.Version, r.Txn)), OutOfTurn: slices.Contains(r.OutOfTurnKeys, made.Key)}
 	})}
 }

@@ -39,5 +39,11 @@ func ParseTxnID(text string) (id TxnID, _ error) {
 	return TxnID{commit, uint32(shard)}, nil
 }
 
+// CommitOf is [Change.Commit] for a change as callers see it. It is the change's time, since filters and history's order go by it.
+func CommitOf(version uint64, txn string) hlc.Timestamp {
+	id, _ := ParseTxnID(txn) // a node wrote it
+	return cmp.Or(id.Commit, hlc.Timestamp(version))
+}
+
 // Commit returns the moment at which the change takes effect.
 func (c *Change) Commit() hlc.Timestamp { return cmp.Or(c.Txn.Commit, c.Version) }

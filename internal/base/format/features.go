@@ -9,6 +9,9 @@ type Feature Number
 const (
 	// Records and transactions.
 
+	// NamedTxns gives a change's transaction in the steps of a conflict's path, and in a signed CSV export, whose cursor says so.
+	NamedTxns Feature = 5
+
 	// Rollbacks and conflicts.
 
 	// The store.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -162,6 +163,9 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 	resp := &pb.RetraceResponse{Step: &recantpb.PathStep{
 		Key: c.Key, Version: uint64(c.Version), Actor: c.Actor, Op: recantpb.Op(c.Op), Run: c.Run, Target: e.Targets.Contains(c),
 	}}
+	if s.rt.Layout().Has(format.NamedTxns) {
+		resp.Step.Txn = c.Txn.String()
+	}
 	inherits := func(c *change.Change) bool {
 		return !e.Targets.Contains(c) && c.Op != change.Revert && !draws(c) && c.ReadPrev() && c.Prev >= hlc.Timestamp(req.GetTaintedSince())
 	}

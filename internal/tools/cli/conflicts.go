@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/readable"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -123,8 +124,10 @@ func (a *app) printConflict(id string, d *recantpb.ConflictDetail) {
 		rows = append(rows, []string{"Built on", readable.Ref(conflict.GetBecause())})
 	}
 	merged := readable.Value(d.Merged, tableValueChars)
-	if d.NoMerge != "" || len(d.Merged) == 0 && d.Bad == nil { // otherwise a merge deletes the record
+	if d.NoMerge != "" || len(d.Merged) == 0 && d.Bad == nil {
 		merged = "not offered: " + d.NoMerge
+	} else if len(d.Merged) == 0 && len(current) > 0 {
+		merged += ": a merge deletes the record"
 	}
 	rows = append(rows,
 		[]string{"Before", readable.Value(before, tableValueChars)},
@@ -230,7 +233,7 @@ func (a *app) pathCommand() *cobra.Command {
 				case s.Omitted > 0:
 					note += ", through " + counted(s.Omitted, "more edit")
 				}
-				return []string{timeText(s.Version), readable.Version(s.Version), s.Key, s.Actor, apijson.Name(s.Op), note}
+				return []string{timeText(uint64(change.CommitOf(s.Version, s.Txn))), readable.Version(s.Version), s.Key, s.Actor, apijson.Name(s.Op), note}
 			},
 		})
 	})

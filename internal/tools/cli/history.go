@@ -12,7 +12,6 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/internal/base/change"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/readable"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -91,8 +90,7 @@ func commitBound(ctx context.Context, c *client.Client, key string, bound uint64
 	if last == nil || last.Version < bound {
 		return bound, nil
 	}
-	id, err := change.ParseTxnID(last.Txn)
-	return uint64(id.Commit), err
+	return uint64(change.CommitOf(last.Version, last.Txn)), nil
 }
 
 func (a *app) auditCommand() *cobra.Command {
@@ -237,7 +235,7 @@ func rowSaying(what string, c *recantpb.Change, zone *time.Location) []string {
 	if notes != nil {
 		what += "  (" + strings.Join(notes, "; ") + ")"
 	}
-	return []string{readable.Moment(hlc.Timestamp(c.Version), zone), readable.Version(c.Version), c.Key, actor, apijson.Name(c.Op), what}
+	return []string{readable.Moment(change.CommitOf(c.Version, c.Txn), zone), readable.Version(c.Version), c.Key, actor, apijson.Name(c.Op), what}
 }
 
 // differences describes, on one line, how two values differ. An empty value is an absent one.

@@ -44,11 +44,16 @@ func (a *app) printJob(j *recantpb.Resolution) {
 		{resolved, counted(counts.GetResolved(), "key")},
 		{"Skipped", fmt.Sprintf("%d changed since, %d not mergeable%s", counts.GetChanged(), counts.GetNotMergeable(), linkedText(counts.GetLinked()))},
 	}
+	if j.Action == client.Restore || j.Deleted > 0 {
+		rows = append(rows, []string{deleted, counted(j.Deleted, "record")})
+	}
 	if j.Action == client.Restore {
-		rows = append(rows, []string{deleted, counted(j.Deleted, "record")},
-			[]string{erased + " changes by", allCountsText(j.LostActors)}, []string{erased + " changes to", allCountsText(j.LostFields)})
+		rows = append(rows, []string{erased + " changes by", allCountsText(j.LostActors)}, []string{erased + " changes to", allCountsText(j.LostFields)})
 	}
 	a.printTable(rows)
+	if j.DryRun && !j.Alone && j.Filter.SizeVT() > 0 {
+		a.notef("The counts include any records that transactions link to those that pass the filter.")
+	}
 	names := []string{j.Rollback, j.Id}
 	if counts.GetSkipped() > 0 {
 		a.notef("List the skipped keys with: %s", a.nextCommand("conflicts skipped", names))

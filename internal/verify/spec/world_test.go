@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/go-cmp/cmp/cmpopts"
 )
@@ -172,10 +173,19 @@ func (w *world) checkRecords() {
 	var want []record
 	for _, key := range w.log.keys() {
 		if c := w.log.newest(key); c.Value != nil {
-			want = append(want, record{Key: key, Version: c.Version, Time: c.Time, Actor: c.Actor, Value: c.Value})
+			want = append(want, record{Key: key, Version: c.Version, Time: timeOf(c.Version), Actor: c.Actor, Value: c.Value})
 		}
 	}
 	same(w.T, "the records", w.list("/v1/records", bigPage, "prefix", w.space).Records, want)
+	for _, c := range changes {
+		same(w.T, "a change's time", c.Time, timeOf(cmp.Or(c.Txn, c.Version)[:16]))
+	}
+}
+
+// timeOf returns the time that a version stands for.
+func timeOf(version string) string {
+	nanos, _ := strconv.ParseInt(version, 16, 64) // a malformed one then matches no time
+	return time.Unix(0, nanos).UTC().Format("2006-01-02T15:04:05.000000000Z")
 }
 
 // A report is all that the server says about a rollback.

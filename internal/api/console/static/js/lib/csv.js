@@ -1,7 +1,7 @@
 // Changes as CSV that a spreadsheet opens as text, and whose keys read back exactly.
 // Cells follow the rule of internal/tools/intake, and a test holds both to the same examples.
 
-import { clip, fieldLabel } from './format.js';
+import { clip, commitTime, fieldLabel, nanosOf, rfc3339 } from './format.js';
 
 const differences = ({ fields = [], fields_omitted: omitted }) =>
   fields.map(({ path, before, after }) => `${fieldLabel(path)}: ${before?.text ?? '(none)'} → ${after?.text ?? '(none)'}`)
@@ -11,10 +11,10 @@ const scanText = ({ prefix = '', after = '', through = '', field, from = '', to 
   `${JSON.stringify(prefix)}${field ? `{${JSON.stringify(field)}=${equals}}` : ''}${after || through ? `(${JSON.stringify(after)},${JSON.stringify(through)}]` : ''}@${asOf}`;
 
 const COLUMNS = {
-  time: (c) => c.time, version: (c) => c.version, key: (c) => c.key, actor: (c) => c.actor, via: (c) => c.via, op: (c) => c.op,
+  time: (c) => (c.txn ? rfc3339(nanosOf(commitTime(c))) : c.time), version: (c) => c.version, key: (c) => c.key, actor: (c) => c.actor, via: (c) => c.via, op: (c) => c.op,
   prev: (c) => c.prev, reads: (c) => c.reads?.map(({ key, version }) => `${key}@${version}`).join(' '),
   run: (c) => c.run, reason: (c) => c.reason, rollback: (c) => c.rollback, restores: (c) => c.restores,
-  value: (c) => c.value?.text, fields: differences, scans: (c) => c.scans?.map(scanText).join(' '),
+  value: (c) => c.value?.text, fields: differences, scans: (c) => c.scans?.map(scanText).join(' '), txn: (c) => c.txn,
 };
 
 const JSON_COLUMNS = new Set(['value', 'fields']);

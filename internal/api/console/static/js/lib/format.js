@@ -27,6 +27,9 @@ export const rfc3339 = (nanos) =>
 /** The time of a version, in full. Any less, given back as a time, would name a moment before the change. */
 export const timeOf = (version) => rfc3339(nanosOf(version)).replace('T', ' ').slice(0, -1);
 
+/** When a change took effect, by which an audit's bounds and order go. In a transaction, its version can be later. */
+export const commitTime = ({ txn, version }) => txn?.slice(0, 16) ?? version;
+
 export const fieldLabel = (name) => (name === '.' ? '(whole value)' : name);
 
 const TIME = /^(\d{4}-\d\d)(-\d\d)?(?:[T ](\d\d:\d\d)(:\d\d(?:\.\d+)?)?)? ?(?:Z|UTC|([+-]\d\d:\d\d))?$/i;

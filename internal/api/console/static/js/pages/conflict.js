@@ -32,7 +32,7 @@ export const ACTIONS = {
 export const CAVEATS = {
   keep: 'Whatever the bad change wrote, or others computed from it, stays in the record.',
   restore: 'A record that did not exist before is deleted.',
-  merge: 'A later edit that was computed from a bad value stays as it is.',
+  merge: 'A later edit that was computed from a bad value stays as it is. A record that holds only what the bad change created is deleted.',
 };
 
 export function conflictPage({ id = '', key = '' }) {
@@ -127,9 +127,9 @@ const path = (steps) => h('ol.timeline', steps.map((step) => h('li', { 'data-op'
  */
 const senders = new Map();
 
-/** Whose later work a restore would erase. */
-const losses = ({ actors = [], fields = [], before, current }) => (actors.length > 0 || (current && !before)) &&
-  notice('warn', current && !before ? 'This deletes the record' : 'This erases later work', actors.length > 0 &&
+/** Says that an action deletes the record, which it does if it leaves no value, and whose later work it erases. */
+const losses = (current, afterwards, { actors = [], fields = [] }) => (actors.length > 0 || (current && !afterwards)) &&
+  notice('warn', current && !afterwards ? 'This deletes the record' : 'This erases later work', actors.length > 0 &&
     h('p', 'It drops what ', h('bdi', actors.join(', ')), ' wrote', fields.length > 0 && [' to ', h('code', fields.map(fieldLabel).join(', '))], '.'));
 
 /** onTried(done, linkedKeys) runs when a dialog closes after an attempt, since a failed one may mean that the record has moved on. */
@@ -163,13 +163,14 @@ function choices(id, conflict, refusal, onTried) {
     box.addEventListener('close', () => done !== undefined && onTried(done, settles));
   }, { role: 'resolver', shortcut, disabled: refusal || disabled });
   const effect = (action) => h('p', ACTIONS[action], '. ', h('span.muted', CAVEATS[action]));
-  const outcome = (action, doc) => () =>
-    [effect(action), sideBySide([{ title: 'Current', doc: current }, { title: 'Afterwards', doc, tone: 'good' }])];
+  const column = (title, doc, tone) => ({ title, doc, tone, note: doc ? undefined : 'No record' });
+  const outcome = (action, doc, erased = {}) => () =>
+    [effect(action), sideBySide([column('Current', current), column('Afterwards', doc, 'good')]), losses(current, doc, erased)];
   const editor = () => h('label.field', h('span', 'The new value, as JSON'),
     h('textarea', { name: 'value', rows: 16, spellcheck: 'false', required: true }, new Text((conflict.no_merge ? current : conflict.merged)?.lines().join('\n') ?? '')));
   return h('footer.choices', actions(
     ask('Keep', 'keep', '1', () => effect('keep')),
-    ask('Restore', 'restore', '2', () => [outcome('restore', conflict.before)(), losses(conflict)]),
+    ask('Restore', 'restore', '2', outcome('restore', conflict.before, conflict)),
     ask('Merge', 'merge', '3', outcome('merge', conflict.merged), conflict.no_merge && `No merge (${conflict.no_merge})`),
     ask('Set', 'set', '4', editor)));
 }

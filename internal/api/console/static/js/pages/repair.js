@@ -82,15 +82,29 @@ async function rowsOf(file) {
   return rows;
 }
 
-/** A key with no open conflict would get an ordinary write. */
-async function openAmong(id, rows) {
-  const open = [];
+const isBare = (doc) => !'{['.includes(doc.text[0]);
+
+/**
+ * Sorts rows into those of open conflicts, and those whose key has none, open or settled. Only the first are written.
+ * It throws if a bare value would replace all of a record's fields, which is how a script's slip looks.
+ */
+async function sortRows(id, rows) {
+  const values = [...rows.values()].some(({ write }) => isBare(write.value)) || undefined;
+  const [open, strays] = [[], new Map(rows)];
   let page = {};
   do {
-    page = await api.askConflicts(id, 'conflicts', { state: 'open' }, { limit: 2000, cursor: page.cursor });
-    open.push(...page.conflicts.map(({ key }) => rows.get(key)).filter(Boolean));
+    page = await api.askConflicts(id, 'conflicts', {}, { limit: 2000, values, cursor: page.cursor });
+    for (const { key, state, before, current } of page.conflicts) {
+      if (!strays.delete(key) || state !== 'open') continue;
+      const row = rows.get(key);
+      const held = [before, current].filter(Boolean);
+      if (isBare(row.write.value) && held.length > 0 && !held.some(isBare)) {
+        throw new Error(`Nothing was written, because of line ${row.line}. Its value would replace all of the record's fields. Give the whole record, or use Set on the conflict's page.`);
+      }
+      open.push(row);
+    }
   } while (page.cursor);
-  return open;
+  return { open, strays: [...strays.values()] };
 }
 
 function* batchesOf(rows) {
@@ -100,12 +114,12 @@ function* batchesOf(rows) {
   }
 }
 
-function report(resolved, earlier, notOpen, failures) {
+function report(resolved, earlier, settled, failures) {
   return dialog({
     title: resolved + earlier + failures.length > 0 ? `${plural(resolved + earlier, 'conflict')} resolved` : 'Nothing was left to resolve', wide: failures.length > 0,
     body: [
       earlier > 0 && h('p', `That includes ${count(earlier)} which an earlier attempt sent, and which are no longer open.`),
-      notOpen > 0 && h('p', `Left out, with no open conflict: ${plural(notOpen, 'row')}.`),
+      settled > 0 && h('p', `Left out, as already settled: ${plural(settled, 'row')}.`),
       failures.length > 0 && [
         h('p', `Failed: ${plural(failures.length, 'row')}.`, failures.length > FAILURES_SHOWN && ` These are the first ${FAILURES_SHOWN}.`),
         table([
@@ -123,7 +137,7 @@ export function settleDialog(id, whenDone) {
   const tried = new Set(); // the keys that were sent, and not refused
   async function act({ file, reason, run }) {
     const rows = await rowsOf(file);
-    const open = await openAmong(id, rows);
+    const { open, strays } = await sortRows(id, rows);
     open.forEach(({ write }) => tried.delete(write.key));
     const earlier = [...tried].filter((key) => rows.has(key)).length;
     const failures = [];
@@ -137,7 +151,8 @@ export function settleDialog(id, whenDone) {
       sent += batch.length;
       fill(progress, `${count(sent - failures.length)} of ${count(open.length)} resolved so far…`);
     }
-    report(sent - failures.length, earlier, rows.size - sent - earlier, failures).addEventListener('close', whenDone);
+    const unknown = strays.map(({ line, write }) => ({ line, error: { message: `${JSON.stringify(write.key)} is not among the conflicts of this rollback that your token may see` } }));
+    report(sent - failures.length, earlier, rows.size - sent - earlier - strays.length, [...failures, ...unknown].sort((a, b) => a.line - b.line)).addEventListener('close', whenDone);
   }
   dialog({
     title: 'Resolve conflicts from a file', verb: 'Resolve them', act,

@@ -45,14 +45,18 @@ export function jobList(id) {
   return paged('resolutions', (cursor) => api.get(jobsPath(id), { limit: 50, cursor }), draw);
 }
 
-/** What a restore erases: whose later work, in which fields, and how many whole records. */
+/** How many whole records a job deletes and, for a restore, whose later work it erases, in which fields. */
 function losses({ dry_run: dryRun, deleted, lost_actors: actors, lost_fields: fields }) {
   const names = (list, label) => list && h('span.terms', list.map(({ name, count: keys }) => h('span', label(clip(name, 80)), h('span.muted', ` in ${plural(keys, 'record')}`))));
-  return (deleted > 0 || actors) && notice('warn', dryRun ? 'This would erase later work' : 'This erased later work', facts([
+  const [would, did] = actors ? ['erase later work', 'erased later work'] : ['delete records', 'deleted records'];
+  return (deleted > 0 || actors) && notice('warn', dryRun ? `This would ${would}` : `This ${did}`, facts([
     [dryRun ? 'Would delete' : 'Deleted', deleted > 0 && `${plural(deleted, 'record')} that did not exist before`],
     ['Changes by', names(actors, (name) => h('bdi', name))], ['To the fields', names(fields, (name) => h('code', fieldLabel(name)))],
   ]));
 }
+
+const takesLinked = ({ alone, filter }) => !alone && Object.keys(filter ?? {}).some((name) => name !== 'state') &&
+  h('p.muted', 'The counts include any records that transactions link to those that pass the filter, as they are settled together.');
 
 const divides = ({ alone }) => alone && notice('warn', 'Each record is settled alone, even if that divides a transaction',
   h('p', 'Linked records are not settled with it unless they pass the filter themselves, so the records may not add up afterwards.'));
@@ -76,7 +80,7 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
   const sendRun = api.sender();
   const run = (job) => dialog({
     title: `Resolve ${plural(job.counts.resolved, 'conflict')} by ${job.action}?`, verb: 'Resolve them',
-    body: [h('p', ACTIONS[job.action], ". Each record gets a new change in your name, with the job's ID as its run, so a rollback can undo the job."), divides(job), losses(job)],
+    body: [h('p', ACTIONS[job.action], ". Each record gets a new change in your name, with the job's ID as its run, so a rollback can undo the job."), takesLinked(job), divides(job), losses(job)],
     async act() {
       const { filter, action, alone, as_of: asOf, reason } = job;
       go('resolution', { id, job: (await sendRun('POST', jobsPath(id), { filter, action, alone, as_of: asOf, reason })).id });
@@ -112,6 +116,7 @@ export function resolutionPage({ id = '', job: jobID = '' }) {
         { name: 'Not mergeable', value: counts.not_mergeable, note: 'skipped', tone: counts.not_mergeable > 0 && 'warn' },
         ...(counts.linked ? [{ name: 'Linked', value: counts.linked, note: 'skipped, so as to divide no transaction', tone: 'warn' }] : []),
       ]),
+      takesLinked(job),
       !atWork(job) && counts.skipped > 0 && card('Skipped', skipped(id, jobPath)),
     ];
   };

@@ -50,14 +50,15 @@ const actorsOf = ({ select }) => [select?.actor ?? []].flat();
 
 export function rollbackPage({ id = '' }) {
   const [state, buttons, suspended, review] = Array.from({ length: 4 }, () => h('div.region'));
-  let latest;
+  let latest, suspensions;
   const status = live((limit) => api.get(api.path`/v1/rollbacks/${id}`, {}, limit), (rollback) => {
+    if (!latest) fill(suspended, (suspensions = suspensionNotices(actorsOf(rollback))));
+    else if (suspensions) suspensions.refresh();
     const changed = rollback.state !== latest?.state;
     latest = rollback;
     if (changed) {
       fill(state, badge(rollback.state));
       fill(buttons, load(async () => actions(await controls(() => latest, status.update)), null));
-      fill(suspended, suspensionNotices(actorsOf(rollback)));
       fill(review, rollback.counts && !rollback.matched_nothing && (rollback.state === 'planned' ? preview(id, true) : rollback.state === 'complete' &&
         h('div', button('Show samples and fields', () => fill(review, preview(id))))));
     }

@@ -7,7 +7,7 @@ import { dialog } from '../ui/dialog.js';
 import { load } from '../ui/load.js';
 import { actions, button, card, field, notice, table, time } from '../ui/parts.js';
 
-/** A region that shows draw(suspensions, liftButton), if the token may list them and there are any. */
+/** A region that shows draw(suspensions, liftButton), if the token may list them and there are any. Its refresh() redraws it if they have changed. */
 function suspended(draw) {
   if (!hasRole('auditor', 'operator')) return undefined;
   const lift = (actor) => dialog({
@@ -15,10 +15,21 @@ function suspended(draw) {
     act: ({ reason }, send) => send('DELETE', api.path`/v1/suspensions/${actor}`, { reason: reason || undefined }).then(region.reload),
   });
   const liftButton = (actor) => actions(button('Lift…', () => lift(actor), { disabled: whyNotOperator() }));
+  const fetchList = async () => (await api.get('/v1/suspensions')).suspensions.filter((s) => s.suspended);
+  let shown, refreshing;
   const region = load(async () => {
-    const list = (await api.get('/v1/suspensions')).suspensions.filter((s) => s.suspended);
+    shown = undefined;
+    const list = await fetchList();
+    shown = JSON.stringify(list);
     return list.length > 0 && draw(list, liftButton);
   }, null);
+  // Redrawing what has not changed would drop the focus. A failure is shown by the reload that meets it again.
+  region.refresh = async () => {
+    if (refreshing || region.ariaBusy) return;
+    refreshing = true;
+    if (await fetchList().then((list) => JSON.stringify(list) !== shown, () => true)) await region.reload();
+    refreshing = false;
+  };
   return region;
 }
 

@@ -2,10 +2,10 @@
 
 import { h } from '../lib/dom.js';
 import { filterBody } from '../lib/filter.js';
-import { clip, nanosOf, rfc3339, timeOf } from '../lib/format.js';
+import { clip, commitTime, nanosOf, rfc3339, timeOf } from '../lib/format.js';
 import { go, href } from '../lib/route.js';
 import { hasRole } from '../lib/session.js';
-import { builtOn, changeOpener, commitTime, fetchChanges, runLink } from '../ui/changes.js';
+import { builtOn, changeOpener, fetchChanges, runLink } from '../ui/changes.js';
 import { timeField } from '../ui/filter.js';
 import { load, paged } from '../ui/load.js';
 import { actor, badge, button, card, empty, form, rollbackLink, time } from '../ui/parts.js';

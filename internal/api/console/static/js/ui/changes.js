@@ -2,7 +2,7 @@
 
 import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
-import { nanosOf, plural, rfc3339 } from '../lib/format.js';
+import { commitTime, nanosOf, plural, rfc3339 } from '../lib/format.js';
 import { href } from '../lib/route.js';
 import { fromProvider, prefixesWithin } from '../lib/session.js';
 import { dialog } from './dialog.js';
@@ -15,14 +15,11 @@ const READS_SHOWN = 20;
 /** One page of an audit, with what each change replaced. */
 export const fetchChanges = (filter, cursor) => api.ask('/v1/audit', { ...filter, before: true, fields: true, limit: 50, cursor });
 
-/** When a change took effect, by which an audit's bounds and order go. In a transaction, its version can be later. */
-export const commitTime = ({ txn, version }) => txn?.slice(0, 16) ?? version;
-
 export const changeTime = (change) => time(change.version, commitTime(change));
 
 /** A version of a key, linked to that place in its timeline. */
-export const versionLink = ({ key, version }) =>
-  h('span', recordLink(key, { href: href('record', { key, from: version }) }), h('span.muted', ' at ', time(version)));
+export const versionLink = ({ key, version, time: moment }) =>
+  h('span', recordLink(key, { href: href('record', { key, from: version }) }), h('span.muted', ' at ', time(version, moment)));
 
 /** A range of keys that a change declared it had scanned, or a lookup. */
 const scanned = ({ prefix, after, through, field, equals, from, to, as_of: asOf }) => h('span',
@@ -70,7 +67,7 @@ function showChange(change) {
     title: 'Change', wide: true,
     body: [
       facts([
-        ['Record', recordLink(change.key)], ['Time (UTC)', h('time', change.txn ? rfc3339(nanosOf(commitTime(change))) : change.time)], ['Version', h('code', change.version)],
+        ['Record', recordLink(change.key)], ['Time (UTC)', h('time', rfc3339(nanosOf(commitTime(change))))], ['Version', h('code', change.version)],
         ['Actor', actor(change)], ['Operation', badge(change.op)], ['Run', runLink(change.run)], ['Reason', change.reason],
         ['Rollback', change.rollback && rollbackLink(change.rollback)], ['Also read', builtOn(change)],
         ['Transaction', transactionLink(change.txn)],

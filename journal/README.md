@@ -69,6 +69,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [quiet-cuts](quiet-cuts.md) | A fresh cut with no sync, and where one cannot be avoided |
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory and after splits, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
+| [declared-state](declared-state.md) | Declaring each table once, with its fate in four events |
+| [one-gate](one-gate.md) | One gate for every change |
 | [rollback-layout](rollback-layout.md) | Dividing the rollback code into packages |
 | [tracing](tracing.md) | Finding what was built on a bad value |
 | [read-index](read-index.md) | The index of declared reads, stored counts, prefix audits and shared reads |

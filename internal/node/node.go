@@ -230,8 +230,12 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	registerEpochMetrics(n.metrics, n.keeper, n.hasSalvage.Load)
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
-	rollbacks.repairs.RecordSteps = append(rollbacks.repairs.RecordSteps, n.signIn.Repair)
-	rollbacks.repairs.Steps = append(rollbacks.repairs.Steps, n.control.RepairPartitions, query.Repair)
+	rollbacks.repairs.AddRecordStep(n.signIn.Repair)
+	rollbacks.repairs.AddStep(n.control.RepairPartitions, store.PartitionsState)
+	rollbacks.repairs.AddStep(query.Repair, store.CatalogState)
+	if err := rollbacks.repairs.CheckSteps(); err != nil {
+		return err
+	}
 	rollbacks.repairs.Plan, n.repairs = n.keeper.Last, rollbacks.repairs
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}

@@ -20,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/tracer"
 	"github.com/harbor-mutual/recant/internal/rollback/undone"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/suspension"
 	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/internal/system/repair"
@@ -64,6 +65,9 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 		Decider: decider, Trace: traces, Index: indexes, Lists: lists, Linked: finder, Transactions: recs.Transactions(),
 	})
 	repairs := repair.New(rt, host, sys, terms)
-	repairs.RecordSteps, repairs.OnGaps = []repair.Step{suspensions.Repair, rollback.Repair, resolve.Repair}, requests.TraceGaps
+	repairs.AddRecordStep(suspensions.Repair, store.SuspensionsState, store.ReadOnlyState)
+	repairs.AddRecordStep(rollback.Repair, store.RollbacksState)
+	repairs.AddRecordStep(resolve.Repair, store.RollbacksState)
+	repairs.OnGaps = requests.TraceGaps
 	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms}
 }

@@ -37,7 +37,7 @@ type RowDivider func(Table, Row) error
 // NewRowDivider returns a divider for some heirs. heirOf returns the position of the one that has a key.
 type NewRowDivider func(heirs int, heirOf func(key string) int, give func(heir int, t Table, row Row)) RowDivider
 
-// preparation says that some unborn heirs have all the rows that a sequel leaves out, and the earlyTables.
+// preparation says that some unborn heirs have all the rows that a sequel leaves out, and the large tables.
 type preparation struct {
 	sequel
 	heirs   []cluster.GroupID
@@ -53,7 +53,7 @@ type divider struct {
 // HeirsPrepared reports whether the last PrepareHeirs since the store was opened has succeeded.
 func (g *Group) HeirsPrepared() bool { return g.preparation.Load() != nil }
 
-// PrepareHeirs does the part of Divide that grows with the history, the keys and the earlyTables, while the group goes on. It needs only the
+// PrepareHeirs does the part of Divide that grows with the history, the keys and the large tables, while the group goes on. It needs only the
 // division's shards, heirs and Rows. It must not run beside Divide or Drop, or the Add of an heir.
 func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 	s := g.store
@@ -93,7 +93,7 @@ func (g *Group) PrepareHeirs(ctx context.Context, d Division) (err error) {
 		return err
 	}
 	p.divider = heirs.divider
-	if err := heirs.take(ctx, rows, onlyEarlyTables); err != nil {
+	if err := heirs.take(ctx, rows, onlyLargeTables); err != nil {
 		return err
 	}
 	return inParallel(heirs.due, (*unborn).commit)
@@ -258,11 +258,7 @@ func (b *brood) takeRow(ctx context.Context, key, value string) (err error) {
 		}
 	case shareKey:
 	case tablePrefix:
-		if t, row := Table(key[1]), (Row{key[2:], []byte(value)}); t == Archive {
-			err = divideArchive(row, len(b.all), b.give)
-		} else {
-			err = b.divider.divide(t, row)
-		}
+		err = b.divider.divide(Table(key[1]), Row{key[2:], []byte(value)})
 	default:
 		err = fmt.Errorf("this build cannot divide the row %q", key)
 	}
@@ -272,20 +268,4 @@ func (b *brood) takeRow(ctx context.Context, key, value string) (err error) {
 		}
 	}
 	return err
-}
-
-// divideArchive gives every heir all the bundles. Only the first counts their size, as the groups' sizes are added up.
-func divideArchive(row Row, heirs int, give func(int, Table, Row)) error {
-	for heir := range heirs {
-		if heir == 1 && row.Key == marksRow {
-			marks, err := readMarks(func(Table, string) ([]byte, error) { return row.Value, nil })
-			if err != nil {
-				return err
-			}
-			marks.Bytes = 0
-			row.Value = marks.encode()
-		}
-		give(heir, Archive, row)
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -10,11 +11,7 @@ import (
 // These bound the memory that a division takes while it waits for its group's end.
 const maxLateRows, maxLateBytes = 1 << 19, 128 << 20
 
-// earlyTables are too large to copy while the group's shards wait for Divide, so PrepareHeirs copies them.
-// One can hold twenty minutes of writes, another every key of every rollback, and an index every record. They are in order.
-var earlyTables = append([]Table{Retries, Rollbacks}, indexTables()...)
-
-// lateRows is what has happened to the earlyTables since PrepareHeirs began to copy them.
+// lateRows is what has happened to the large tables since PrepareHeirs began to copy them.
 type lateRows struct {
 	rows  map[string]string // by their tables' row keys
 	bytes int
@@ -26,7 +23,7 @@ type lateRows struct {
 func (g *Group) noteLate(s *step) {
 	late := g.lateRows
 	switch {
-	case late == nil || !slices.Contains(earlyTables, s.table):
+	case late == nil || !s.table.isLarge():
 	case s.kind == stepDropRows && s.table == Retries:
 		late.droppedBefore = max(late.droppedBefore, string(s.key))
 		before := Retries.rowKey(string(s.key))
@@ -48,22 +45,23 @@ func (g *Group) swapLateRows(next *lateRows) (old *lateRows) {
 	return old
 }
 
-// onlyEarlyTables is a rowFilter that passes no other table.
-func onlyEarlyTables(key, _ string) (skipTo string) {
-	if key < tablePrefix {
-		return ""
-	}
-	for _, t := range earlyTables {
-		if strings.HasPrefix(key, t.prefix()) {
+// onlyLargeTables is a rowFilter that passes no other table.
+func onlyLargeTables(key, _ string) (skipTo string) {
+	if !strings.HasPrefix(key, tablePrefix) {
+		if key < tablePrefix {
 			return ""
-		} else if key < t.prefix() {
-			return t.prefix()
 		}
+		return afterTableRows
+	}
+	if t := Table(key[1]); t.isLarge() {
+		return ""
+	} else if t < math.MaxUint8 {
+		return (t + 1).prefix()
 	}
 	return afterTableRows
 }
 
-// catchUp brings the prepared heirs' earlyTables up to date, and returns the filter for the rest of the division.
+// catchUp brings the prepared heirs' large tables up to date, and returns the filter for the rest of the division.
 // Without late, all those rows are copied anew.
 func (b *brood) catchUp(ctx context.Context, p *preparation, late *lateRows) (rowFilter, error) {
 	for _, u := range b.due {
@@ -83,7 +81,7 @@ func (b *brood) catchUp(ctx context.Context, p *preparation, late *lateRows) (ro
 		}
 	}
 	return func(key, value string) string {
-		if strings.HasPrefix(key, tablePrefix) && slices.Contains(earlyTables, Table(key[1])) {
+		if strings.HasPrefix(key, tablePrefix) && Table(key[1]).isLarge() {
 			return Table(key[1] + 1).prefix()
 		}
 		return p.skip(key, value)

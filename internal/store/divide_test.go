@@ -19,20 +19,15 @@ import (
 
 const testShards = 8
 
-// halves divides some shards between two new groups, and gives both every row.
+var toBoth = DivideByKey(func(Row) (string, bool) { return "", false })
+
+// halves divides some shards between two new groups, and gives both every row of retries and rollbacks.
 func halves(g *Group, first cluster.GroupID, shards cluster.Span) Division {
 	middle, at := (shards.First+shards.Last)/2, g.Applied()
 	return Division{
 		Shards: testShards, Index: at.Index, Term: at.Term, Members: []byte("heir"),
 		Heirs: cluster.Ranges{{Group: first, First: shards.First, Last: middle}, {Group: first + 1, First: middle + 1, Last: shards.Last}},
-		Rows: func(heirs int, _ func(string) int, give func(int, Table, Row)) RowDivider {
-			return func(t Table, row Row) error {
-				for heir := range heirs {
-					give(heir, t, row)
-				}
-				return nil
-			}
-		},
+		Rows:  Dividers(map[*State]NewRowDivider{RetriesState: toBoth, RollbacksState: toBoth}),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 )
 
-// CatalogRow lists the group's indexes on fields, among the Suspensions. Backups leave it out, with the indexes' rows.
+// CatalogRow lists the group's indexes on fields, among the Suspensions.
 const CatalogRow = "\xffindexes"
 
 // firstIndexTable and those after it are the slots of the indexes on fields, since format 3.
@@ -22,13 +22,6 @@ func (t Table) IsIndex() bool { return t >= firstIndexTable && t < firstIndexTab
 
 // IndexTable returns the table in a slot.
 func IndexTable(slot byte) Table { return firstIndexTable + Table(slot) }
-
-func indexTables() (all []Table) {
-	for slot := range byte(fieldindex.Slots) {
-		all = append(all, IndexTable(slot))
-	}
-	return all
-}
 
 // Catalog returns the group's indexes on fields.
 func (g *Group) Catalog() *fieldindex.Catalog { return g.catalog.Load() }

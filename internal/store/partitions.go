@@ -9,7 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// PartitionsRow is kept as readOnlyRow is, among the Suspensions. A restore writes it anew.
+// PartitionsRow is among the Suspensions.
 const PartitionsRow = "\xffpartitions"
 
 // Partitioning is what a group's own log says of the partitions. Invariant: a prefix is listed before the first change that it places.

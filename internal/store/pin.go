@@ -127,7 +127,7 @@ func (p *Pin) Settle() error {
 	return p.err
 }
 
-// Rows returns a page of the restorable tables' rows, for LoadRows, and where the next begins, or "" after the
+// Rows returns a page of the rows that backups keep, for LoadRows, and where the next begins, or "" after the
 // last. The first begins at "". It calls pace before each row, and stops at its error.
 func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, err error) {
 	p.held <- struct{}{}
@@ -136,12 +136,14 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 		return nil, "", p.err
 	}
 	full := false
-	for ok := p.rows.Seek(tablePrefix + from); ok && strings.HasPrefix(p.rows.Key, tablePrefix); ok = p.rows.Next() {
+	for ok := p.rows.Seek(tablePrefix + from); ok && strings.HasPrefix(p.rows.Key, tablePrefix); {
 		name := p.rows.Key[len(tablePrefix):]
-		if Table(name[0]).IsIndex() { // they come last, and a restored cluster builds them again
-			break
-		}
-		if !Table(name[0]).restorable() || Table(name[0]) == Suspensions && slices.Contains([]string{readOnlyRow, repairedRow, PartitionsRow, CatalogRow}, name[1:]) {
+		if s := StateOf(Table(name[0]), name[1:]); s != nil && s.Backup == LeftOut { // one with no declaration is forged, and must show
+			if s.Only == nil {
+				ok = p.rows.Seek((s.Table + s.More + 1).prefix())
+			} else {
+				ok = p.rows.Next()
+			}
 			continue
 		}
 		if full {
@@ -152,6 +154,7 @@ func (p *Pin) Rows(from string, pace func() error) (page []byte, next string, er
 		}
 		page = AppendRow(page, Table(name[0]), Row{name[1:], []byte(p.rows.Value)})
 		full = len(page) >= maxRowPageBytes || xxhash.Sum64String(name)%rowsPerPage == 0
+		ok = p.rows.Next()
 	}
 	return page, "", p.group.notice(p.rows.Err())
 }

@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// readOnlyRow is among the Suspensions, so it is held in memory and goes to every heir. No actor has this name.
-	// A backup leaves it out, since it is about the cluster that is being left.
+	// readOnlyRow is among the Suspensions.
 	readOnlyRow = ""
 	// ReadOnlyPrefix begins the keys of the records that order that row.
 	ReadOnlyPrefix = recantpb.SystemPrefix + "readonly/"

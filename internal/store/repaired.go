@@ -2,7 +2,7 @@ package store
 
 import "github.com/harbor-mutual/recant/internal/base/hlc"
 
-// repairedRow is kept as readOnlyRow is. Its name is not UTF-8, as every actor's is.
+// repairedRow is among the Suspensions.
 const repairedRow = "\xffrepaired"
 
 // Repaired returns the stamp of the last recovery after which the group has been repaired, or zero.

@@ -20,14 +20,14 @@ const (
 	afterChainRows, afterIndexRows, afterTableRows = "d", "j", "u"
 )
 
-// Table names a set of rows that is replicated along with the history. The numbers are stored.
+// Table names a set of rows that is replicated along with the history. The numbers are stored. state.go declares each.
 type Table byte
 
 // The tables.
 const (
 	// Retries remembers writes whose repeats history cannot recognize.
 	Retries Table = iota + 1
-	// Suspensions has a row for each actor that was ever suspended, and one that says if the group is read-only. It is held in memory.
+	// Suspensions has a row for each actor that was ever suspended, and a few for settings. It is held in memory.
 	Suspensions
 	// Rollbacks holds each rollback's cursors, outcomes and taint.
 	Rollbacks
@@ -46,9 +46,6 @@ const (
 	// Commits says how far versions are above their commit times, and which attempts may no longer commit.
 	Commits
 )
-
-// restorable reports whether a table's rows mean the same in a cluster that is restored from a backup.
-func (t Table) restorable() bool { return t != Archive && t != Signed }
 
 func (t Table) prefix() string { return t.rowKey("") }
 

@@ -169,10 +169,13 @@ func (w *Writer) Tick() hlc.Timestamp {
 	return w.taken
 }
 
-// SetRow writes a row. It copies value, which must not be empty.
+// SetRow writes a row, whose State must be declared. It copies value, which must not be empty.
 func (w *Writer) SetRow(t Table, key string, value []byte) {
 	if len(value) == 0 {
 		panic("store: a row's value may not be empty")
+	}
+	if StateOf(t, key) == nil {
+		panic("store: a row's state is not declared")
 	}
 	s := step{kind: stepSetRow, table: t, key: []byte(key), value: value}
 	w.open.bytes = s.append(w.open.bytes)

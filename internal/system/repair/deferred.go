@@ -83,7 +83,7 @@ func (s *Repairs) mendReadable(ctx context.Context) (left deferrals, err error) 
 	for _, key := range shards.mending {
 		shards.trueAfter = min(shards.trueAfter, left[key])
 	}
-	if err := shards.run(ctx, s.RecordSteps); err != nil {
+	if err := shards.run(ctx, s.recordSteps); err != nil {
 		return nil, err
 	}
 	for _, key := range shards.mending {

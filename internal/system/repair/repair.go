@@ -42,9 +42,9 @@ type Repairs struct {
 	calls *calls
 	view  *cluster.View
 	terms *term.Runner
-	// RecordSteps and then Steps run while no group serves. RecordSteps run again to mend deferred records, so they
-	// may act only through their Shards. Set both before the host runs.
-	RecordSteps, Steps []Step
+	// recordSteps and then steps run while no group serves. mended has the states that they look after.
+	recordSteps, steps []Step
+	mended             []*store.State
 	// Plan returns the one that began the epoch, if this node has it. Set it before the host runs.
 	Plan func() *recovery.Plan
 	// OnGaps is given all the gaps once the groups serve, and again when one is added. Set it before the host runs.
@@ -53,10 +53,31 @@ type Repairs struct {
 
 // New registers the node's handlers.
 func New(rt *route.Router, host *replica.Host, sys *system.Records, terms *term.Runner) *Repairs {
-	s := &Repairs{calls: newCalls(rt, sys), view: host.View, terms: terms}
+	s := &Repairs{calls: newCalls(rt, sys), view: host.View, terms: terms, mended: []*store.State{store.LastRepairState}}
 	host.OnLead(s.lead)
 	host.OnLead(s.mendDeferred)
 	return s
+}
+
+// AddRecordStep adds a step that looks after some system records, and the states that follow them. It runs again to
+// mend deferred records, so it may act only through its Shards. Call it before the host runs.
+func (s *Repairs) AddRecordStep(step Step, mends ...*store.State) {
+	s.recordSteps, s.mended = append(s.recordSteps, step), append(s.mended, mends...)
+}
+
+// AddStep adds one that runs after those, and only while no group serves.
+func (s *Repairs) AddStep(step Step, mends ...*store.State) {
+	s.steps, s.mended = append(s.steps, step), append(s.mended, mends...)
+}
+
+// CheckSteps returns an error unless the steps look after just the states that are declared to be repaired.
+func (s *Repairs) CheckSteps() error {
+	for _, state := range store.States() {
+		if (state.Recovery == store.Repaired) != slices.Contains(s.mended, state) {
+			return fmt.Errorf("the state %q must have a step of repair just if it is declared to be repaired", state.Name)
+		}
+	}
+	return nil
 }
 
 func (s *Repairs) lead(ctx context.Context, r *replica.Replica) {
@@ -89,7 +110,7 @@ func (s *Repairs) repair(ctx context.Context, since time.Time) error {
 		return err
 	}
 	if shut == len(states) {
-		if err := shards.run(ctx, slices.Concat(s.RecordSteps, s.Steps)); err != nil {
+		if err := shards.run(ctx, slices.Concat(s.recordSteps, s.steps)); err != nil {
 			return err
 		}
 		if err := shards.deferUnreadable(ctx); err != nil {

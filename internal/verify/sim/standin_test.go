@@ -31,6 +31,7 @@ func (s *scenario) standIn(from *machine, lost ...*machine) (standIns []*machine
 		succeed(s.t, err)
 		m := &machine{world: s.world, name: old.name, host: old.host, disk: simdisk.New(s.seed, folders, "/"+old.name)}
 		m.disk.SetSyncTime(s.syncTime)
+		m.vault.Store(from.vault.Load())
 		s.machines, standIns = append(s.machines, m), append(standIns, m)
 		m.start()
 	}

@@ -1,0 +1,1 @@
+# Declaring each table once

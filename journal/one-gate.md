@@ -1,0 +1,1 @@
+# One gate for changes

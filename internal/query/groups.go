@@ -12,49 +12,50 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 	"github.com/harbor-mutual/recant/internal/system/repair"
+	"github.com/harbor-mutual/recant/internal/system/setting"
 	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// spread has every group follow the list. While that has an index, the task never counts as done. So it runs
-// in a restored cluster too, whose groups have none.
-func (s *Indexes) spread(ctx context.Context, _ *term.Term, value []byte, version hlc.Timestamp) error {
-	l, err := parseList(value)
-	if err != nil {
-		return err
+// catalogSetting has every group follow the list.
+func (s *Indexes) catalogSetting() setting.Kind[*wire.IndexDefinitions] {
+	return setting.Kind[*wire.IndexDefinitions]{
+		Method: "query.Follow", Prefix: listKey, Parse: s.parseOrder, Obey: follow, Then: s.wakeKeeper,
+		Obeyed: func(v setting.View, o *wire.IndexDefinitions) (bool, error) {
+			return !orderOf(o).After(v.Catalog().Order), nil
+		},
+		Stands: func(o *wire.IndexDefinitions) bool { return len(o.List) > 0 },
 	}
-	req := &wire.IndexDefinitions{Recovery: uint64(s.deps.Router.Layout().LastRecovery().At), Version: uint64(version)}
-	for _, d := range l.Indexes {
-		req.List = append(req.List, d.proto())
-	}
-	if _, err := s.follow.CallEvery(ctx, req); err != nil || len(req.List) == 0 {
-		return err
-	}
-	<-ctx.Done()
-	return ctx.Err()
 }
 
-func (s *Indexes) handleFollow(ctx context.Context, r *replica.Replica, req *wire.IndexDefinitions) (*wire.IndexDefinitions, error) {
-	k, err := s.keepers.Of(r)
-	if err != nil {
-		return nil, err
+func (s *Indexes) parseOrder(value []byte, version hlc.Timestamp) (*wire.IndexDefinitions, error) {
+	l, err := parseList(value)
+	o := &wire.IndexDefinitions{Recovery: uint64(s.deps.Router.Layout().LastRecovery().At), Version: uint64(version)}
+	for _, d := range l.Indexes {
+		o.List = append(o.List, d.proto())
 	}
-	defer wait.Nudge(k.woken)
-	order := fieldindex.Order{Recovery: hlc.Timestamp(req.Recovery), Version: hlc.Timestamp(req.Version)}
-	if !order.After(r.Store().Catalog().Order) {
-		return &wire.IndexDefinitions{}, nil
-	}
+	return o, err
+}
+
+func orderOf(o *wire.IndexDefinitions) fieldindex.Order {
+	return fieldindex.Order{Recovery: hlc.Timestamp(o.Recovery), Version: hlc.Timestamp(o.Version)}
+}
+
+func follow(w *store.Writer, o *wire.IndexDefinitions) {
 	var wanted []fieldindex.Definition
-	for _, d := range req.List {
+	for _, d := range o.List {
 		wanted = append(wanted, definitionOf(d))
 	}
-	return &wire.IndexDefinitions{}, r.Update(ctx, replica.Essential, func(w *store.Writer) error {
-		if catalog := w.Catalog(); order.After(catalog.Order) {
-			next, emptied := catalog.Following(order, wanted, w.Tick())
-			w.SetCatalog(next, emptied...)
-		}
-		return nil
-	})
+	next, emptied := w.Catalog().Following(orderOf(o), wanted, w.Tick())
+	w.SetCatalog(next, emptied...)
+}
+
+func (s *Indexes) wakeKeeper(_ context.Context, r *replica.Replica) error {
+	k, err := s.keepers.Of(r)
+	if err == nil {
+		wait.Nudge(k.woken)
+	}
+	return err
 }
 
 const upkeepEvery = 10 * time.Minute

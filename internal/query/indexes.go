@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/setting"
 	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -37,20 +38,19 @@ type Deps struct {
 
 // Indexes is one node's part in every index.
 type Indexes struct {
-	deps          Deps
-	follow, built *route.Method[*wire.IndexDefinitions, *wire.IndexDefinitions]
-	part          *route.Method[*wire.QueryPart, *wire.QueryRows]
-	keepers       term.Local[keeper]
+	deps    Deps
+	built   *route.Method[*wire.IndexDefinitions, *wire.IndexDefinitions]
+	part    *route.Method[*wire.QueryPart, *wire.QueryRows]
+	keepers term.Local[keeper]
 }
 
 // New registers the node's handlers and tasks.
 func New(d Deps) *Indexes {
 	s := &Indexes{deps: d}
-	s.follow = route.Register(d.Router, "query.Follow", route.Leader, s.handleFollow)
 	s.built = route.Register(d.Router, "query.Built", route.Leader, handleBuilt)
 	s.part = route.Register(d.Router, "query.Part", route.AnyReplica, s.handlePart).Metered(needOfPart)
 	s.keepers = term.NewLocal(d.Terms, s.newKeeper)
-	d.Terms.Watch(listKey, s.spread)
+	setting.Register(d.Router, d.Terms, s.catalogSetting())
 	return s
 }
 

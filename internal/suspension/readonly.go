@@ -6,13 +6,9 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/records"
-	"github.com/harbor-mutual/recant/internal/replication/replica"
-	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system"
-	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -46,23 +42,10 @@ func (s *Suspensions) SetReadOnly(ctx context.Context, by records.Author, req *r
 	}
 	state, err := parseReadOnly(stored.GetValue(), stored.GetVersion())
 	if err == nil {
-		_, err = s.readOnly.CallEvery(ctx, state)
+		err = s.readOnly.Spread(ctx, state)
 	}
 	if err != nil {
 		return nil, system.Unfinished(err, "the order is recorded and will reach every shard")
 	}
 	return state, nil
-}
-
-// enforceReadOnly finishes the job if whoever recorded the order failed before every group had it.
-func (s *Suspensions) enforceReadOnly(ctx context.Context, _ *term.Term, value []byte, version hlc.Timestamp) error {
-	state, err := parseReadOnly(value, uint64(version))
-	if err == nil {
-		_, err = s.readOnly.CallEvery(ctx, state)
-	}
-	return err
-}
-
-func (s *Suspensions) handleReadOnly(ctx context.Context, r *replica.Replica, state *recantpb.ReadOnlyState) (*pb.Stamp, error) {
-	return &pb.Stamp{}, s.obey(ctx, r, "", hlc.Timestamp(state.Version), func(w *store.Writer) { w.SetReadOnly(state.ReadOnly) })
 }

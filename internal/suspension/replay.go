@@ -35,5 +35,5 @@ func (s *Suspensions) Replay(ctx context.Context, by records.Author, lost *recan
 		return false, err
 	}
 	liftedSince := lost.Suspended && recorded.Version > lost.Version && recorded.By != cluster.Actor // a repair may write an older order again
-	return recorded.Suspended == lost.Suspended || liftedSince, s.spread(ctx, recorded)
+	return recorded.Suspended == lost.Suspended || liftedSince, s.suspend.Spread(ctx, recorded)
 }

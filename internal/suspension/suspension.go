@@ -1,8 +1,6 @@
 // Package suspension stops an actor's writes, and lets them go on again. It does the same for all changes, around a final backup.
 //
-// A suspension is a system record. Each group keeps a row that follows it, which package gate
-// checks under the write lock. The request copies the record to every group, and the leader of the
-// record's group does so too, in case the request fails half way.
+// A suspension is a system record, which package setting takes to every group, and which package gate enforces there.
 package suspension
 
 import (
@@ -17,10 +15,10 @@ import (
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
-	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system"
+	"github.com/harbor-mutual/recant/internal/system/setting"
 	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -31,17 +29,37 @@ type Suspensions struct {
 	records *records.Records
 	system  *system.Records
 
-	suspend  *route.Method[*recantpb.Suspension, *pb.Stamp]
-	readOnly *route.Method[*recantpb.ReadOnlyState, *pb.Stamp]
+	suspend  *setting.Setting[*recantpb.Suspension]
+	readOnly *setting.Setting[*recantpb.ReadOnlyState]
 }
 
 // New registers the node's handlers and their tasks.
 func New(rt *route.Router, recs *records.Records, sys *system.Records, terms *term.Runner) *Suspensions {
 	s := &Suspensions{rt: rt, records: recs, system: sys}
-	s.suspend = route.Register(rt, "rollback.suspend", route.Leader, s.handleSuspend)
-	terms.Watch(suspensionPrefix, s.enforce)
-	s.readOnly = route.Register(rt, "backup.ReadOnly", route.Leader, s.handleReadOnly)
-	terms.Watch(s.readOnlyKey(), s.enforceReadOnly)
+	s.suspend = setting.Register(rt, terms, setting.Kind[*recantpb.Suspension]{
+		Method: "rollback.suspend", Prefix: suspensionPrefix,
+		Parse: func(value []byte, version hlc.Timestamp) (*recantpb.Suspension, error) {
+			return parseSuspension(&recantpb.Record{Value: value, Version: uint64(version)})
+		},
+		Obeyed: func(v setting.View, o *recantpb.Suspension) (bool, error) { return obeyed(v, o.Actor, o.Version) },
+		Obey: func(w *store.Writer, o *recantpb.Suspension) {
+			noteOrder(w, o.Actor, o.Version)
+			w.SetRow(store.Suspensions, o.Actor, rowOf(o.Suspended))
+		},
+		Then: s.awaitTransactions,
+	})
+	s.readOnly = setting.Register(rt, terms, setting.Kind[*recantpb.ReadOnlyState]{
+		Method: "backup.ReadOnly", Prefix: s.readOnlyKey(),
+		Parse: func(value []byte, version hlc.Timestamp) (*recantpb.ReadOnlyState, error) {
+			return parseReadOnly(value, uint64(version))
+		},
+		Obeyed: func(v setting.View, o *recantpb.ReadOnlyState) (bool, error) { return obeyed(v, everybody, o.Version) },
+		Obey: func(w *store.Writer, o *recantpb.ReadOnlyState) {
+			noteOrder(w, everybody, o.Version)
+			w.SetReadOnly(o.ReadOnly)
+		},
+		Then: s.awaitTransactions,
+	})
 	return s
 }
 
@@ -72,7 +90,7 @@ func (s *Suspensions) SetSuspension(ctx context.Context, by records.Author, req 
 	if err != nil {
 		return nil, err
 	}
-	if err := s.spread(ctx, recorded); err != nil {
+	if err := s.suspend.Spread(ctx, recorded); err != nil {
 		return nil, system.Unfinished(err, "the change to the suspension is recorded and will reach every shard")
 	}
 	return recorded, nil
@@ -95,35 +113,16 @@ func (s *Suspensions) recordSuspension(ctx context.Context, by records.Author, d
 	return parseSuspension(stored)
 }
 
-func (s *Suspensions) spread(ctx context.Context, recorded *recantpb.Suspension) error {
-	_, err := s.suspend.CallEvery(ctx, recorded)
-	return err
+func obeyed(v setting.View, actor string, version uint64) (bool, error) {
+	return table.Obeyed(v, table.SuspensionRow(actor), hlc.Timestamp(version))
 }
 
-// enforce finishes the job if whoever recorded a suspension failed before every group had it.
-func (s *Suspensions) enforce(ctx context.Context, _ *term.Term, value []byte, version hlc.Timestamp) error {
-	recorded, err := parseSuspension(&recantpb.Record{Value: value, Version: uint64(version)})
-	if err != nil {
-		return err
-	}
-	return s.spread(ctx, recorded)
+func noteOrder(w *store.Writer, actor string, version uint64) {
+	table.NoteOrder(w, table.SuspensionRow(actor), hlc.Timestamp(version))
 }
 
-func (s *Suspensions) handleSuspend(ctx context.Context, r *replica.Replica, req *recantpb.Suspension) (*pb.Stamp, error) {
-	value := []byte{0}
-	if req.GetSuspended() {
-		value[0] = 1
-	}
-	return &pb.Stamp{}, s.obey(ctx, r, req.GetActor(), hlc.Timestamp(req.GetVersion()), func(w *store.Writer) {
-		w.SetRow(store.Suspensions, req.GetActor(), value)
-	})
-}
-
-// obey also waits for the transactions that the group had agreed to before the order, as nothing stops those.
-func (s *Suspensions) obey(ctx context.Context, r *replica.Replica, actor string, order hlc.Timestamp, set func(*store.Writer)) error {
-	if err := table.Obey(ctx, r, table.SuspensionRow(actor), order, set); err != nil {
-		return err
-	}
+// awaitTransactions waits for those that the group had agreed to before an order, as nothing stops them.
+func (s *Suspensions) awaitTransactions(ctx context.Context, r *replica.Replica) error {
 	return s.rt.ReachPresent(ctx, r, nil)
 }
 

@@ -270,7 +270,7 @@ func (s *Resolver) handleSettled(ctx context.Context, r *replica.Replica, req *p
 	if _, err := r.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	if err := table.Obey(ctx, r, table.FenceRow(req.GetJob()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+	if err := table.Fence(ctx, r, req.GetJob(), hlc.Timestamp(req.GetFence())); err != nil {
 		return nil, err
 	}
 	if err := table.Drain(ctx, s.rt, r); err != nil {

@@ -15,7 +15,6 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
-	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/internal/system/term"
 	"github.com/harbor-mutual/recant/internal/txn"
@@ -171,7 +170,7 @@ func (s *Decider) handleTally(ctx context.Context, r *replica.Replica, req *pb.T
 	if group, err := s.groups.Of(r); err == nil && req.GetFence() != 0 {
 		group.Forget(req.GetPass())
 	}
-	if err := table.Obey(ctx, r, table.FenceRow(req.GetPass().GetId()), hlc.Timestamp(req.GetFence()), func(*store.Writer) {}); err != nil {
+	if err := table.Fence(ctx, r, req.GetPass().GetId(), hlc.Timestamp(req.GetFence())); err != nil {
 		return nil, err
 	}
 	if req.GetUnits() && req.GetFence() != 0 {

@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/system/setting"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -164,20 +165,17 @@ func ReadVersion(rows Reader, row string) (hlc.Timestamp, error) {
 	return VersionIn(value), nil
 }
 
-// Obey makes a group follow an order that a version of a system record gave, unless it has followed
-// that version or a newer one: messages can be late or repeated. row remembers the version.
-func Obey(ctx context.Context, r *replica.Replica, row string, order hlc.Timestamp, also func(*store.Writer)) error {
-	if obeyed, err := ReadVersion(r.Store(), row); err != nil || obeyed >= order {
-		return err
-	}
-	return r.Update(ctx, replica.Essential, func(w *store.Writer) error {
-		if obeyed, err := ReadVersion(w, row); err != nil || obeyed >= order {
-			return err
-		}
-		noteOrder(w, row, order)
-		also(w)
-		return nil
-	})
+// Obeyed reports whether a group has followed the order that a version of a system record gave, or a newer one. row remembers the version.
+func Obeyed(rows Reader, row string, order hlc.Timestamp) (bool, error) {
+	obeyed, err := ReadVersion(rows, row)
+	return obeyed >= order, err
+}
+
+// Fence makes a group refuse the work of a rollback's or a resolution's orders before one.
+func Fence(ctx context.Context, r *replica.Replica, id string, order hlc.Timestamp) error {
+	return setting.Once(ctx, r,
+		func(v setting.View) (bool, error) { return Obeyed(v, FenceRow(id), order) },
+		func(w *store.Writer) { NoteOrder(w, FenceRow(id), order) })
 }
 
 // ChunkKeys keeps the group's write lock for about a millisecond.
@@ -195,7 +193,7 @@ func PassFence(w *store.Writer, id string, order hlc.Timestamp) error {
 	if fenced, err := CheckFence(w, id, order); err != nil || fenced != nil {
 		return cmp.Or[error](err, fenced)
 	}
-	noteOrder(w, FenceRow(id), order)
+	NoteOrder(w, FenceRow(id), order)
 	return nil
 }
 
@@ -207,7 +205,8 @@ func CheckFence(rows Reader, id string, order hlc.Timestamp) (*recantpb.Error, e
 	return errFenced, nil
 }
 
-func noteOrder(w *store.Writer, row string, order hlc.Timestamp) {
+// NoteOrder makes Obeyed true, and puts what follows in the fragment above the order.
+func NoteOrder(w *store.Writer, row string, order hlc.Timestamp) {
 	w.Raise(order)
 	w.SetRow(store.Rollbacks, row, VersionValue(order))
 }

@@ -66,6 +66,9 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 	if grants := recantpb.GrantsOfAllKeys(req); grants > 0 { // their lists are nil, and not empty
 		ctx = withText(ctx, recantpb.AllKeysHeader, strconv.Itoa(grants))
 	}
+	if open := recantpb.OpenLists(req); len(open) > 0 {
+		ctx = withText(ctx, recantpb.AnyHeader, strings.Join(open, ","))
+	}
 	if mutating[method] {
 		if c.runs.inside() {
 			return errChangeInRun

@@ -1375,6 +1375,17 @@ components:
         field: {type: string}
         since: {type: string, format: date-time, description: "The earliest as_of that it answers for."}
         state: {type: string, enum: [building, ready]}
+        left_out: {$ref: "#/components/schemas/LeftOut"}
+    LeftOut:
+      type: object
+      description: The records that no lookup finds, among the first 1,000 under the prefix. Only for one index that is ready.
+      required: [examined, more, missing, arrays, objects]
+      properties:
+        examined: {type: integer}
+        more: {type: boolean, description: "The prefix has records beyond those."}
+        missing: {type: integer}
+        arrays: {type: integer}
+        objects: {type: integer}
     Indexes:
       type: object
       required: [indexes]

@@ -61,13 +61,13 @@ groups:
         annotations: {summary: "{{ $labels.instance }} cannot use the archive. Run recant cluster status."}
       - alert: RecantWritesFailing
         expr: |
-          sum by (instance) (rate(recant_items_total{call="write", code=~"unavailable|outcome_unknown"}[5m]))
-            / sum by (instance) (rate(recant_items_total{call="write"}[5m])) > 0.01
+          sum by (instance) (rate(recant_items_total{call=~"write|transact", code=~"unavailable|outcome_unknown"}[5m]))
+            / sum by (instance) (rate(recant_items_total{call=~"write|transact"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Over 1% of the writes sent to {{ $labels.instance }} are failing."}
       - alert: RecantWritesSlow
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(recant_request_seconds_bucket{call="write"}[5m]))) > 0.5
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(recant_request_seconds_bucket{call=~"write|transact"}[5m]))) > 0.5
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The slowest 1% of writes on {{ $labels.instance }} take over 500 ms."}

@@ -88,23 +88,31 @@ tests:
       - {series: 'recant_items_total{instance="n1", call="write", code="ok"}', values: '0+900x20'}
       - {series: 'recant_items_total{instance="n1", call="write", code="unavailable"}', values: '0+100x20'}
       - {series: 'recant_items_total{instance="n2", call="write", code="version_mismatch"}', values: '0+100x20'}
+      - {series: 'recant_items_total{instance="n3", call="transact", code="unavailable"}', values: '0+100x20'}
     alert_rule_test:
       - alertname: RecantWritesFailing
         eval_time: 10m
         exp_alerts:
           - exp_labels: {instance: n1, severity: page}
             exp_annotations: {summary: "Over 1% of the writes sent to n1 are failing."}
+          - exp_labels: {instance: n3, severity: page}
+            exp_annotations: {summary: "Over 1% of the writes sent to n3 are failing."}
   - interval: 1m
     input_series:
       - {series: 'recant_request_seconds_bucket{instance="n1", call="write", le="0.5"}', values: '0+90x20'}
       - {series: 'recant_request_seconds_bucket{instance="n1", call="write", le="1"}', values: '0+100x20'}
       - {series: 'recant_request_seconds_bucket{instance="n1", call="write", le="+Inf"}', values: '0+100x20'}
+      - {series: 'recant_request_seconds_bucket{instance="n2", call="transact", le="0.5"}', values: '0+90x20'}
+      - {series: 'recant_request_seconds_bucket{instance="n2", call="transact", le="1"}', values: '0+100x20'}
+      - {series: 'recant_request_seconds_bucket{instance="n2", call="transact", le="+Inf"}', values: '0+100x20'}
     alert_rule_test:
       - alertname: RecantWritesSlow
         eval_time: 15m
         exp_alerts:
           - exp_labels: {instance: n1, severity: ticket}
             exp_annotations: {summary: "The slowest 1% of writes on n1 take over 500 ms."}
+          - exp_labels: {instance: n2, severity: ticket}
+            exp_annotations: {summary: "The slowest 1% of writes on n2 take over 500 ms."}
   - interval: 1m
     input_series:
       - {series: 'recant_elections_won_total{instance="n1"}', values: '0+4x30'}

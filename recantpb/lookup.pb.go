@@ -179,8 +179,10 @@ type Index struct {
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Field  string                 `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
 	// The earliest moment that it answers for.
-	Since         uint64     `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
-	State         IndexState `protobuf:"varint,5,opt,name=state,proto3,enum=recant.v1.IndexState" json:"state,omitempty"`
+	Since uint64     `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
+	State IndexState `protobuf:"varint,5,opt,name=state,proto3,enum=recant.v1.IndexState" json:"state,omitempty"`
+	// Only for one index that is ready, and not in a list.
+	LeftOut       *LeftOut `protobuf:"bytes,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,92 @@ func (x *Index) GetState() IndexState {
 	return IndexState_INDEX_STATE_UNSPECIFIED
 }
 
+func (x *Index) GetLeftOut() *LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+// LeftOut counts the records that no lookup finds, among the first under an index's prefix.
+type LeftOut struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Examined uint32                 `protobuf:"varint,1,opt,name=examined,proto3" json:"examined,omitempty"`
+	// The prefix has records beyond those.
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// By what they have for the field.
+	Missing       uint32 `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
+	Arrays        uint32 `protobuf:"varint,4,opt,name=arrays,proto3" json:"arrays,omitempty"`
+	Objects       uint32 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftOut) Reset() {
+	*x = LeftOut{}
+	mi := &file_recantpb_lookup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftOut) ProtoMessage() {}
+
+func (x *LeftOut) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_lookup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
+func (*LeftOut) Descriptor() ([]byte, []int) {
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LeftOut) GetExamined() uint32 {
+	if x != nil {
+		return x.Examined
+	}
+	return 0
+}
+
+func (x *LeftOut) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *LeftOut) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
+func (x *LeftOut) GetArrays() uint32 {
+	if x != nil {
+		return x.Arrays
+	}
+	return 0
+}
+
+func (x *LeftOut) GetObjects() uint32 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
 type CreateIndexRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -264,7 +352,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_recantpb_lookup_proto_msgTypes[2]
+	mi := &file_recantpb_lookup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +364,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_lookup_proto_msgTypes[2]
+	mi := &file_recantpb_lookup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +377,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_lookup_proto_rawDescGZIP(), []int{2}
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateIndexRequest) GetName() string {
@@ -336,7 +424,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_recantpb_lookup_proto_msgTypes[3]
+	mi := &file_recantpb_lookup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +436,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_lookup_proto_msgTypes[3]
+	mi := &file_recantpb_lookup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +449,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_lookup_proto_rawDescGZIP(), []int{3}
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetIndexRequest) GetName() string {
@@ -381,7 +469,7 @@ type DeleteIndexRequest struct {
 
 func (x *DeleteIndexRequest) Reset() {
 	*x = DeleteIndexRequest{}
-	mi := &file_recantpb_lookup_proto_msgTypes[4]
+	mi := &file_recantpb_lookup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +481,7 @@ func (x *DeleteIndexRequest) String() string {
 func (*DeleteIndexRequest) ProtoMessage() {}
 
 func (x *DeleteIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_lookup_proto_msgTypes[4]
+	mi := &file_recantpb_lookup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +494,7 @@ func (x *DeleteIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteIndexRequest.ProtoReflect.Descriptor instead.
 func (*DeleteIndexRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_lookup_proto_rawDescGZIP(), []int{4}
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteIndexRequest) GetName() string {
@@ -431,7 +519,7 @@ type DeleteIndexResponse struct {
 
 func (x *DeleteIndexResponse) Reset() {
 	*x = DeleteIndexResponse{}
-	mi := &file_recantpb_lookup_proto_msgTypes[5]
+	mi := &file_recantpb_lookup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +531,7 @@ func (x *DeleteIndexResponse) String() string {
 func (*DeleteIndexResponse) ProtoMessage() {}
 
 func (x *DeleteIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_lookup_proto_msgTypes[5]
+	mi := &file_recantpb_lookup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +544,7 @@ func (x *DeleteIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteIndexResponse.ProtoReflect.Descriptor instead.
 func (*DeleteIndexResponse) Descriptor() ([]byte, []int) {
-	return file_recantpb_lookup_proto_rawDescGZIP(), []int{5}
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{6}
 }
 
 type ListIndexesRequest struct {
@@ -467,7 +555,7 @@ type ListIndexesRequest struct {
 
 func (x *ListIndexesRequest) Reset() {
 	*x = ListIndexesRequest{}
-	mi := &file_recantpb_lookup_proto_msgTypes[6]
+	mi := &file_recantpb_lookup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +567,7 @@ func (x *ListIndexesRequest) String() string {
 func (*ListIndexesRequest) ProtoMessage() {}
 
 func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_lookup_proto_msgTypes[6]
+	mi := &file_recantpb_lookup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +580,7 @@ func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexesRequest.ProtoReflect.Descriptor instead.
 func (*ListIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_lookup_proto_rawDescGZIP(), []int{6}
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{7}
 }
 
 type IndexList struct {
@@ -504,7 +592,7 @@ type IndexList struct {
 
 func (x *IndexList) Reset() {
 	*x = IndexList{}
-	mi := &file_recantpb_lookup_proto_msgTypes[7]
+	mi := &file_recantpb_lookup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +604,7 @@ func (x *IndexList) String() string {
 func (*IndexList) ProtoMessage() {}
 
 func (x *IndexList) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_lookup_proto_msgTypes[7]
+	mi := &file_recantpb_lookup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +617,7 @@ func (x *IndexList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexList.ProtoReflect.Descriptor instead.
 func (*IndexList) Descriptor() ([]byte, []int) {
-	return file_recantpb_lookup_proto_rawDescGZIP(), []int{7}
+	return file_recantpb_lookup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexList) GetIndexes() []*Index {
@@ -552,13 +640,20 @@ const file_recantpb_lookup_proto_rawDesc = "" +
 	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\a \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06fields\x18\b \x03(\tR\x06fields\"\x8c\x01\n" +
+	"\x06fields\x18\b \x03(\tR\x06fields\"\xbb\x01\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05field\x18\x03 \x01(\tR\x05field\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x06R\x05since\x12+\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x15.recant.v1.IndexStateR\x05state\"\x84\x01\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x15.recant.v1.IndexStateR\x05state\x12-\n" +
+	"\bleft_out\x18\x06 \x01(\v2\x12.recant.v1.LeftOutR\aleftOut\"\x85\x01\n" +
+	"\aLeftOut\x12\x1a\n" +
+	"\bexamined\x18\x01 \x01(\rR\bexamined\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x18\n" +
+	"\amissing\x18\x03 \x01(\rR\amissing\x12\x16\n" +
+	"\x06arrays\x18\x04 \x01(\rR\x06arrays\x12\x18\n" +
+	"\aobjects\x18\x05 \x01(\rR\aobjects\"\x84\x01\n" +
 	"\x12CreateIndexRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
@@ -593,26 +688,28 @@ func file_recantpb_lookup_proto_rawDescGZIP() []byte {
 }
 
 var file_recantpb_lookup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recantpb_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_recantpb_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_recantpb_lookup_proto_goTypes = []any{
 	(IndexState)(0),             // 0: recant.v1.IndexState
 	(*QueryRequest)(nil),        // 1: recant.v1.QueryRequest
 	(*Index)(nil),               // 2: recant.v1.Index
-	(*CreateIndexRequest)(nil),  // 3: recant.v1.CreateIndexRequest
-	(*GetIndexRequest)(nil),     // 4: recant.v1.GetIndexRequest
-	(*DeleteIndexRequest)(nil),  // 5: recant.v1.DeleteIndexRequest
-	(*DeleteIndexResponse)(nil), // 6: recant.v1.DeleteIndexResponse
-	(*ListIndexesRequest)(nil),  // 7: recant.v1.ListIndexesRequest
-	(*IndexList)(nil),           // 8: recant.v1.IndexList
+	(*LeftOut)(nil),             // 3: recant.v1.LeftOut
+	(*CreateIndexRequest)(nil),  // 4: recant.v1.CreateIndexRequest
+	(*GetIndexRequest)(nil),     // 5: recant.v1.GetIndexRequest
+	(*DeleteIndexRequest)(nil),  // 6: recant.v1.DeleteIndexRequest
+	(*DeleteIndexResponse)(nil), // 7: recant.v1.DeleteIndexResponse
+	(*ListIndexesRequest)(nil),  // 8: recant.v1.ListIndexesRequest
+	(*IndexList)(nil),           // 9: recant.v1.IndexList
 }
 var file_recantpb_lookup_proto_depIdxs = []int32{
 	0, // 0: recant.v1.Index.state:type_name -> recant.v1.IndexState
-	2, // 1: recant.v1.IndexList.indexes:type_name -> recant.v1.Index
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: recant.v1.Index.left_out:type_name -> recant.v1.LeftOut
+	2, // 2: recant.v1.IndexList.indexes:type_name -> recant.v1.Index
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_lookup_proto_init() }
@@ -626,7 +723,7 @@ func file_recantpb_lookup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_lookup_proto_rawDesc), len(file_recantpb_lookup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,3 +29,26 @@ func GrantsOfAllKeys(req any) (grants int) {
 	}
 	return grants
 }
+
+// AnyHeader must name each of a request's OpenLists, with commas between them. An empty list looks like none, and must not select everything.
+const AnyHeader = "recant-any"
+
+// OpenLists names the lists that a request for a rollback or a bulk resolution leaves out, so that they match anything.
+func OpenLists(req any) (names []string) {
+	note := func(name string, list []string) {
+		if len(list) == 0 {
+			names = append(names, name)
+		}
+	}
+	switch r := req.(type) {
+	case *CreateRollbackRequest:
+		if s := r.GetSelect(); len(s.GetChanges()) == 0 && s.GetRollback() == "" {
+			note("actors", s.GetActors())
+			note("keys", s.GetKeys())
+		}
+	case *CreateResolutionRequest:
+		note("actors", r.GetFilter().GetActors())
+		note("fields", r.GetFilter().GetFields())
+	}
+	return names
+}

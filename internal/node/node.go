@@ -217,7 +217,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.records = recs
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
 	n.tokens = n.newSigner(clock)
-	n.tokens.KnowsRestore = n.checkOrigin
+	n.tokens.KnowsRestore, n.tokens.RunTime = n.checkOrigin, peers.Odometer.Read
+	n.startOdometer()
 	n.signIn = signin.New(n.tokens, n.router, n.host, recs, n.policyCopy(), n.metrics, n.Log)
 	n.host.OnLead(recs.ExpireOutcomes)
 	n.control = control.New(n.router, n.host, n.identity, recs)
@@ -283,6 +284,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
 	tasks.Go(func() error { n.service.PayDebts(inner); return nil })
+	tasks.Go(func() error { n.keepOdometer(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
 	tasks.Go(func() error { n.stopAtCrash(inner, stop); return nil })
 	tasks.Go(func() error {

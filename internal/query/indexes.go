@@ -148,7 +148,7 @@ func (s *Indexes) Create(ctx context.Context, by records.Author, req *recantpb.C
 	if i, found := l.place(d.Name); found {
 		d = l.Indexes[i]
 	}
-	return s.awaitBriefly(ctx, d), err
+	return s.withLeftOut(ctx, by, s.awaitBriefly(ctx, d)), err
 }
 
 func (s *Indexes) awaitBriefly(ctx context.Context, d declaration) *recantpb.Index {
@@ -179,13 +179,13 @@ func (s *Indexes) Delete(ctx context.Context, by records.Author, req *recantpb.D
 }
 
 // Get describes an index.
-func (s *Indexes) Get(ctx context.Context, req *recantpb.GetIndexRequest, reach Reach) (*recantpb.Index, error) {
+func (s *Indexes) Get(ctx context.Context, by records.Author, req *recantpb.GetIndexRequest, reach Reach) (*recantpb.Index, error) {
 	d, err := s.find(ctx, req.Name, reach)
 	if err != nil {
 		return nil, err
 	}
 	built, err := s.readiness(ctx)
-	return built.describe(d), err
+	return s.withLeftOut(ctx, by, built.describe(d)), err
 }
 
 // List describes the indexes in a caller's reach.

@@ -56,7 +56,7 @@ func newHarness(t testing.TB, tune ...func(*node.Options)) *harness {
 		return node.Init(fs, o)
 	}
 	h := &harness{Cluster: nodetest.StartWith(t, 3, create, tune...), t: t}
-	h.ctx = metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+h.Token)
+	h.ctx = metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+h.Token, recantpb.AnyHeader, "actors,keys,fields")
 	for _, n := range h.Layout.Nodes {
 		conn, err := grpc.NewClient(n.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(recantpb.MaxMessageBytes)),

@@ -4,11 +4,11 @@
 - **How it showed:** In a unit test. After the time was set back a day, an hour's token was good for 25. Join tokens had the same fault.
 - **Cause:** A token said only when it expires.
 - **Fix:** It also has `nbf`: its lifetime before its issue, or five minutes if that is more. So a long-lived operator's token outlasts a setback, and a short one does not. From format 4, a join token's record has the same bound, in `not_before`.
-- **Left:** Older tokens have no such bound. A token is good whenever the agreed time is between its two dates, even if that time has been past them before. Revoking the token does end it.
+- **Left:** Older tokens have no such bound. An expired token could also work again, which is treated below.
 - **Cost:** After a large setback, short tokens must be issued again.
-- **Test:** `auth.TestAShortTokenDoesNotLastForAsLongAsTheTimeIsSetBack`, and `TestAJoinTokenDoesNotLastForAsLongAsTheTimeIsSetBack` in internal/verify/sim. `auth.TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack` is expected to fail.
+- **Test:** `auth.TestAShortTokenDoesNotLastForAsLongAsTheTimeIsSetBack`, and `TestAJoinTokenDoesNotLastForAsLongAsTheTimeIsSetBack` in internal/verify/sim.
 
-## Why an expired token can work again
+## An expired token worked again
 
 An hour's token is issued at 9:00, and the machines are switched off. They start with their clocks at 11:00, and those are then set to 9:30. Take two worlds:
 
@@ -21,3 +21,21 @@ The nodes see the same in both, so any rule is wrong in one of them.
 
 - **Going by the latest time ever agreed** is right in B. It [was the rule](tokens-expire-early-after-clocks-mended.md), and one wrong jump ahead then ended every token, the operators' too.
 - **Monotonic clocks** tell the two apart, but only on machines that have run since the token was issued. Nodes would then differ about a token, and a restart would bring it back.
+
+**The fix makes the monotonic clocks one.** The cluster has an odometer of its running time. Each node runs it by its monotonic clock, takes the highest reading from heartbeats, and saves it every minute and as it stops.
+So nodes agree on it, and a restart or an empty disk does not lose it. A token or a join token carries the reading at which it expires. It is void once that is reached.
+
+The reading leaps if a node ran while the others were off, they started without it, and it then returns. Tokens that were issued in between expire that much early.
+To prevent it, the first version also required that the hybrid clock had been past the token's date. The simulation showed that an idle cluster's is not, so the token worked again.
+
+A provider's token carries no such reading. It is judged by the provider's own clock too, from the `Date` of the reply that has its keys.
+
+| Also weighed | Why not |
+| --- | --- |
+| Noting each setback in the sign-in policy | Every node would have to note it, with no way to tell two notes of one step from two steps. A token would work until the note had spread |
+| A list of steps on each node | A new node, or one that was down, would know none |
+
+**What no rule can do** is the case above, where the time passed while every node was off. The odometer misses that, and up to a minute when all crash together. Such a token is accepted, as in world A.
+The first token, and those from before format 5, have no reading.
+
+Tests: `auth.TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack`, `auth.TestAProvidersTokenExpiresByItsOwnClockToo`, and `TestAnExpiredTokenStaysSoThroughASetbackAndARestart` in internal/verify/sim.

@@ -53,6 +53,8 @@ type published struct {
 	keys []providerKey
 	// triedAt is when the keys were last asked for, and fetchedAt when they last came.
 	triedAt, fetchedAt moment
+	// date is the provider's own time when they came, if it gave that.
+	date time.Time
 }
 
 type discovery struct {
@@ -99,6 +101,12 @@ func (s *keySet) current() *published {
 
 func (s *keySet) tooOld(p *published) bool { return s.since(p.fetchedAt) >= maxKeyAge }
 
+// hasExpired reports whether a token's expiry has passed by the provider's own clock, which no setback of the cluster's time moves.
+func (s *keySet) hasExpired(expires time.Time) bool {
+	known := s.known.Load()
+	return !known.date.IsZero() && known.date.Add(time.Since(known.fetchedAt.monotonic)).After(expires)
+}
+
 // check returns an error unless the provider has lately published a key.
 func (s *keySet) check(key thumbprint) error {
 	switch known := s.current(); {
@@ -122,9 +130,9 @@ func (s *keySet) renew() <-chan singleflight.Result {
 				return nil, err
 			}
 		}
-		keys, err := s.fetch(next.KeysURL)
+		keys, date, err := s.fetch(next.KeysURL)
 		if err == nil {
-			next.keys, next.fetchedAt = keys, s.moment()
+			next.keys, next.date, next.fetchedAt = keys, date, s.moment()
 		}
 		return nil, err
 	})
@@ -139,20 +147,20 @@ func (s *keySet) discover() (found discovery, err error) {
 	return found, err
 }
 
-func (s *keySet) fetch(url string) (keys []providerKey, err error) {
+func (s *keySet) fetch(url string) (keys []providerKey, date time.Time, err error) {
 	req, err := http.NewRequest(http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return nil, date, err
 	}
 	req.Header.Set("Cache-Control", "no-cache")
 	resp, err := s.client.Do(req)
 	if err != nil {
-		return nil, err
+		return nil, date, err
 	}
 	defer resp.Body.Close()
 	var list struct{ Keys []json.RawMessage }
 	if err := json.NewDecoder(resp.Body).Decode(&list); err != nil || resp.StatusCode != http.StatusOK || list.Keys == nil {
-		return nil, fmt.Errorf("%s answered %s, with no list of keys", url, resp.Status)
+		return nil, date, fmt.Errorf("%s answered %s, with no list of keys", url, resp.Status)
 	}
 	for _, text := range list.Keys {
 		var key jose.JSONWebKey
@@ -164,7 +172,8 @@ func (s *keySet) fetch(url string) (keys []providerKey, err error) {
 			keys = append(keys, providerKey{key, thumbprint(sum)})
 		}
 	}
-	return keys, nil
+	date, _ = http.ParseTime(resp.Header.Get("Date"))
+	return keys, date, nil
 }
 
 var errUnknownKey = errors.New("none of the provider's keys signed it")

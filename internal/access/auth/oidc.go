@@ -3,9 +3,12 @@ package auth
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -46,6 +49,9 @@ func (p *Provider) verify(token string, keys *keySet) (*Claims, error) {
 	if err != nil {
 		return nil, unauthenticatedf("the identity provider's token is refused: %.200s", err)
 	}
+	if err := checkPurpose(token, said); err != nil {
+		return nil, err
+	}
 	if verified.IssuedAt.After(keys.now().Add(maxProviderLead)) {
 		return nil, unauthenticatedf("the token was issued in the future; check the identity provider's clock")
 	}
@@ -61,4 +67,27 @@ func (p *Provider) verify(token string, keys *keySet) (*Claims, error) {
 		claims.providerKeys, claims.providerKey, claims.said = keys, key, payload
 	}
 	return claims, err
+}
+
+// signInTypes are the explicit types (RFC 8725) of access tokens and ID tokens. Other values of the header "typ", such as "JWT", name no purpose.
+var signInTypes = []string{"at+jwt", "id+jwt", "id_token+jwt"}
+
+// checkPurpose refuses what a provider signs with the same keys and audience for other ends, such as word of a logout.
+// Such tokens need not have a type of their own, so the claims that define them count too.
+func checkPurpose(token string, said map[string]any) error {
+	parsed, _, err := jwt.NewParser().ParseUnverified(token, jwt.MapClaims{})
+	if err != nil {
+		return unauthenticatedf("the identity provider's token is refused: %.200s", err)
+	}
+	kind, _ := parsed.Header["typ"].(string)
+	kind = strings.TrimPrefix(strings.ToLower(kind), "application/")
+	if strings.Contains(kind, "+") && !slices.Contains(signInTypes, kind) {
+		return unauthenticatedf("the token has the type %.40q; send an ID token or an access token", kind)
+	}
+	_, tellsOfEvents := said["events"].(map[string]any) // RFC 8417
+	_, describesToken := said["token_introspection"]    // RFC 9701
+	if use, _ := said["typ"].(string); tellsOfEvents || describesToken || slices.Contains([]string{"Logout", "Refresh", "Offline"}, use) {
+		return unauthenticatedf("the token is not for signing in; send an ID token or an access token")
+	}
+	return nil
 }

@@ -137,3 +137,17 @@ func TestAnAddressIsVerifiedOrInTheProvidersOwnDomain(t *testing.T) {
 		wantCode(t, s, test.address, idp.Token(said{"groups": "staff", "email": test.address, "email_verified": test.verified}), test.want)
 	}
 }
+
+func TestOnlyTokensForSigningInAreAccepted(t *testing.T) {
+	s, idp := trusting(t, time.Now)
+	for kind, want := range map[string]recantpb.Code{
+		"": accepted, "JWT": accepted, "at+jwt": accepted, "application/AT+JWT": accepted,
+		"logout+jwt": unauthenticated, "application/Logout+JWT": unauthenticated, "secevent+jwt": unauthenticated, "token-introspection+jwt": unauthenticated,
+	} {
+		wantCode(t, s, "the type "+kind, idp.TokenOfType(kind, staff), want)
+	}
+	logout := said{"http://schemas.openid.net/event/backchannel-logout": said{}}
+	wantCode(t, s, "a logout with no type", idp.Token(said{"groups": "staff", "events": logout}), unauthenticated)
+	wantCode(t, s, "a refresh token", idp.Token(said{"groups": "staff", "typ": "Refresh"}), unauthenticated)
+	wantCode(t, s, "a provider's own claims", idp.Token(said{"groups": "staff", "typ": "Bearer", "events": []string{"fair"}}), accepted)
+}

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 // countedLine fails every request, and counts them by path.
@@ -74,17 +72,31 @@ func TestAShortTokenDoesNotLastForAsLongAsTheTimeIsSetBack(t *testing.T) {
 
 func TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack(t *testing.T) {
 	var clock movableClock
-	s := NewSigner(testKey(1), "c1", clock.now)
-	token, _, err := s.Issue(Grant{Subject: "job", Roles: AllRoles, TTL: time.Hour})
-	if err != nil {
-		t.Fatal(err)
+	s, run := NewSigner(testKey(1), "c1", clock.now), time.Hour
+	s.RunTime = func() time.Duration { return run }
+	issue := func(ttl time.Duration) string {
+		token, _, err := s.Issue(Grant{Subject: "job", Roles: AllRoles, TTL: ttl})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return token
 	}
-	clock.skip(2 * time.Hour)
-	wantCode(t, s, "after its hour", token, unauthenticated)
+	short, long := issue(time.Hour), issue(3*time.Hour)
+	run += 2 * time.Hour
+	clock.skip(4 * time.Hour) // two of them wrongly
+	wantCode(t, s, "after its hour", short, unauthenticated)
+	clock.skip(-210 * time.Minute)
+	wantCode(t, s, "after the setback", short, unauthenticated)
+	wantCode(t, s, "one that only seemed to have expired", long, accepted)
+}
+
+func TestAProvidersTokenExpiresByItsOwnClockToo(t *testing.T) {
+	var clock movableClock
 	clock.skip(-90 * time.Minute)
-	var revived error
-	if _, err := s.Verify(token); err == nil {
-		revived = errors.New("the token works again")
+	s, idp := trusting(t, clock.now)
+	lasting := func(life time.Duration) string {
+		return idp.Token(said{"groups": "staff", "iat": clock.now().Unix(), "exp": clock.now().Add(life).Unix()})
 	}
-	knownbug.Shows(t, "setback-lengthens-tokens", revived)
+	wantCode(t, s, "one that has expired", lasting(time.Hour), unauthenticated)
+	wantCode(t, s, "one that has not", lasting(2*time.Hour), accepted)
 }

@@ -59,6 +59,8 @@ type Claims struct {
 	lineage Lineage
 	// notBefore keeps one of the cluster's own tokens from lasting much longer if the time is set back.
 	notBefore time.Time
+	// untilRun is the cluster's running time by which it has expired, in seconds, or zero.
+	untilRun int64
 	// name is what a provider calls the subject.
 	name string
 	// said is the payload of a provider's token, in which earlier settings may find other names.
@@ -107,6 +109,8 @@ type payload struct {
 	// IssuedNS is finer than "iat", so that a subject can get a new token right after a revocation.
 	IssuedNS   int64  `json:"issued_ns"`
 	Generation uint32 `json:"generation,omitempty"`
+	// UntilRunS is the cluster's running time by which the token has expired, in seconds.
+	UntilRunS int64 `json:"until_run,omitempty"`
 	Lineage
 }
 
@@ -120,6 +124,8 @@ type Signer struct {
 	KnowsRestore func() error
 	// Stamp orders tokens and revocations. Unlike the time, it never goes back, so it may be far ahead. Set it before use.
 	Stamp func() time.Time
+	// RunTime is how long the cluster has run, whatever its clocks have said, or zero if that is not counted. Set it before use.
+	RunTime func() time.Duration
 
 	lasting, renewed Sealer
 
@@ -136,7 +142,7 @@ type Signer struct {
 // so that a node with a wrong clock neither refuses good tokens nor accepts old ones.
 func NewSigner(key ed25519.PrivateKey, clusterID string, now func() time.Time) *Signer {
 	sure := func() error { return nil }
-	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, Stamp: now, key: key, clusterID: clusterID, now: now, verified: &cache{claims: map[string]*Claims{}}}
+	s := &Signer{Refresh: sure, KnowsTime: sure, KnowsRestore: sure, Stamp: now, RunTime: func() time.Duration { return 0 }, key: key, clusterID: clusterID, now: now, verified: &cache{claims: map[string]*Claims{}}}
 	s.lasting = Sealer{newSealingKey(key.Seed(), clusterID)}
 	s.signing.Store(&SigningKey{private: key})
 	_ = s.Adopt(0, nil) // there is nothing to decode
@@ -169,6 +175,7 @@ func (s *Signer) Issue(g Grant) (string, *Claims, error) {
 		Roles: slices.Clone(g.Roles), Prefixes: slices.Clone(g.Prefixes), IssuedNS: now.UnixNano(), Generation: key.generation, Lineage: g.Lineage,
 	}
 	p.NotBefore = jwt.NewNumericDate(NotBefore(p.ExpiresAt.Time, g.TTL))
+	p.UntilRunS = s.RunTimeAt(p.ExpiresAt.Time)
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, p)
 	if key.id != "" {
 		unsigned.Header["kid"] = key.id
@@ -218,7 +225,7 @@ func (s *Signer) Check(claims *Claims) error {
 	if now.Before(claims.notBefore) {
 		return cmp.Or(guessing, unauthenticatedf("the cluster's time has been set far back since the token was issued; get a new one"))
 	}
-	if !now.Before(claims.Expires) {
+	if !now.Before(claims.Expires) || s.HasRunOut(claims.untilRun) || claims.providerKeys != nil && claims.providerKeys.hasExpired(claims.Expires) {
 		return cmp.Or(guessing, unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339)))
 	}
 	if !claims.lastsUntil.IsZero() && !time.Now().Before(claims.lastsUntil) {
@@ -320,7 +327,7 @@ func issuerOf(token string) string {
 func (p *payload) claims(key string) *Claims {
 	c := &Claims{
 		ID: p.ID, Subject: p.Subject, Roles: p.Roles, Prefixes: p.Prefixes, Expires: p.ExpiresAt.Time,
-		issued: time.Unix(0, p.IssuedNS), lineage: p.Lineage, key: key,
+		issued: time.Unix(0, p.IssuedNS), lineage: p.Lineage, key: key, untilRun: p.UntilRunS,
 	}
 	if p.NotBefore != nil {
 		c.notBefore = p.NotBefore.Time

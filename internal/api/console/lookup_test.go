@@ -10,6 +10,7 @@ func TestAnIndexIsAddedUsedAndDeleted(t *testing.T) {
 	slow.Test(t)
 	b, s := open(t)
 	call[object](s, "PUT", "/v1/records/policy%2F1", object{"value": object{"state": "WA"}})
+	call[object](s, "PUT", "/v1/records/policy%2F2", object{"value": object{"state": []string{"WA"}}})
 	s.signIn(b, "ann", "auditor", "operator", "reader")
 	b.open("records")
 	b.press("Find by field")
@@ -22,6 +23,7 @@ func TestAnIndexIsAddedUsedAndDeleted(t *testing.T) {
 	b.await("the index", func() bool { return call[object](s, "GET", "/v1/indexes/states", nil)["state"] == "ready" })
 	b.open("lookup?index=states&equals=WA")
 	b.see("policy/1")
+	b.see("missing in 0, an array in 1")
 	b.inspect("lookup")
 
 	found := call[object](s, "POST", "/v1/query", object{"index": "states", "equals": "WA"})

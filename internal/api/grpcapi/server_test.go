@@ -46,7 +46,7 @@ func startOn(t testing.TB, listener net.Listener, answer servicetest.Answer, opt
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(pb.MaxMessageBytes)))...)
 	check(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+b.Token(t, auth.AllRoles))
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+b.Token(t, auth.AllRoles), pb.AnyHeader, "actors,keys")
 	return rig{b, server, conn, pb.NewRecantClient(conn), ctx}
 }
 

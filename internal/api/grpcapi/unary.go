@@ -36,7 +36,7 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "Audit", s.Audit),
 			unary(a, "Feed", s.Feed),
 			unary(a, "Summarize", s.Summarize),
-			unary(a, "CreateRollback", s.CreateRollback),
+			unary(a, "CreateRollback", meant(s, s.CreateRollback)),
 			unary(a, "ControlRollback", s.ControlRollback),
 			unary(a, "GetRollback", s.GetRollback),
 			unary(a, "ListRollbacks", s.ListRollbacks),
@@ -47,7 +47,7 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "GetConflictPath", s.GetConflictPath),
 			unary(a, "PreviewRollback", s.PreviewRollback),
 			unary(a, "Resolve", s.Resolve),
-			unary(a, "CreateResolution", s.CreateResolution),
+			unary(a, "CreateResolution", meant(s, s.CreateResolution)),
 			unary(a, "GetResolution", s.GetResolution),
 			unary(a, "CancelResolution", s.CancelResolution),
 			unary(a, "ListResolutions", s.ListResolutions),
@@ -56,11 +56,11 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "SetSecondOperator", s.SetSecondOperator),
 			unary(a, "SetSuspension", s.SetSuspension),
 			unary(a, "ListSuspensions", s.ListSuspensions),
-			unary(a, "IssueToken", granting(s, s.IssueToken)),
+			unary(a, "IssueToken", meant(s, s.IssueToken)),
 			unary(a, "Revoke", s.Revoke),
 			unary(a, "RotateKeys", s.RotateKeys),
 			unary(a, "RetireKeys", s.RetireKeys),
-			unary(a, "SetProvider", granting(s, s.SetProvider)),
+			unary(a, "SetProvider", meant(s, s.SetProvider)),
 			unary(a, "Routes", s.Routes),
 			unary(a, "Status", s.Status),
 			unary(a, "PlanRecovery", s.PlanRecovery),
@@ -112,10 +112,11 @@ func unary[Req any, PReq interface {
 	return grpc.MethodDesc{MethodName: name, Handler: handler}
 }
 
-// granting guards a call that takes no prefixes for all keys, as protobuf cannot tell those from an empty list.
-func granting[Req, Resp any](s *service.Service, call func(context.Context, service.Caller, Req) (*Resp, error)) func(context.Context, service.Caller, Req) (*Resp, error) {
+// meant guards a call in which no list stands for everything, as protobuf cannot tell that from an empty list.
+func meant[Req, Resp any](s *service.Service, call func(context.Context, service.Caller, Req) (*Resp, error)) func(context.Context, service.Caller, Req) (*Resp, error) {
 	return func(ctx context.Context, c service.Caller, req Req) (*Resp, error) {
-		if err := s.CheckAllKeysMeant(req, ctx.(*grpcserve.Call).Metadata(recantpb.AllKeysHeader)); err != nil {
+		header := ctx.(*grpcserve.Call).Metadata
+		if err := cmp.Or(s.CheckAllKeysMeant(req, header(recantpb.AllKeysHeader)), s.CheckOpenListsMeant(req, header(recantpb.AnyHeader))); err != nil {
 			return nil, s.Refuse(err)
 		}
 		return call(ctx, c, req)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -48,12 +49,15 @@ const (
 
 // recorded makes the writes and then acts. But a shard that would hold them may be waiting for this
 // very act. Then it acts first, and reports success only once that is recorded.
-func recorded[Resp any](ctx context.Context, s *Service, c Caller, writes []*recantpb.Write, what string, act func() (*Resp, error)) (*Resp, error) {
+// among has the nodes that the act needs, and that could take a copy of the record.
+func recorded[Resp any](ctx context.Context, s *Service, c Caller, writes []*recantpb.Write, what string, among []cluster.NodeID, act func() (*Resp, error)) (*Resp, error) {
 	writes, err := s.recordWithin(ctx, c, writes, recordBeforeFor)
 	if err != nil && !isTransient(err) {
 		return nil, err
 	}
-	s.owe(ctx, c, writes)
+	if err := s.owe(ctx, c, writes, among); err != nil {
+		return nil, about(what+" was not carried out", err)
+	}
 	resp, err := act()
 	if err != nil {
 		return resp, err

@@ -24,11 +24,14 @@ type joinTokenRecord struct {
 	MadeWith *auth.Origin `json:"made_with,omitzero"`
 	// NotBefore keeps the token from lasting much longer if the time is set back.
 	NotBefore time.Time `json:"not_before,omitzero"`
+	// UntilRunS keeps it expired if the time is set back.
+	UntilRunS int64 `json:"until_run,omitzero"`
 }
 
 func (s *Service) newJoinTokenRecord(now time.Time, ttl time.Duration, origin auth.Origin) joinTokenRecord {
 	record := joinTokenRecord{Expires: now.Add(ttl).Truncate(time.Second).UTC(), MadeWith: &origin}
 	record.NotBefore = auth.NotBefore(record.Expires, ttl)
+	record.UntilRunS = s.deps.Signer.RunTimeAt(record.Expires)
 	return record
 }
 
@@ -47,6 +50,9 @@ func (s *Service) CheckJoinToken(ctx context.Context, id string) error {
 	}
 	if s.deps.Signer.Now().Before(record.NotBefore) {
 		return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, "the cluster's time has been set far back since the join token was made; make a new one")
+	}
+	if s.deps.Signer.HasRunOut(record.UntilRunS) {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAUTHENTICATED, "the join token has expired; make a new one")
 	}
 	if err := s.deps.Signer.Refresh(); err != nil {
 		return err

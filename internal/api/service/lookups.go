@@ -44,7 +44,7 @@ func (s *Service) GetIndex(ctx context.Context, c Caller, req *recantpb.GetIndex
 		if err := checkIndexName(req.Name); err != nil {
 			return nil, err
 		}
-		return s.deps.Indexes.Get(ctx, req, c.checkIndexReach)
+		return s.deps.Indexes.Get(ctx, c.author(), req, c.checkIndexReach)
 	})
 }
 

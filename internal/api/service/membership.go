@@ -65,7 +65,8 @@ func (s *Service) CreateJoinToken(ctx context.Context, c Caller, req *recantpb.C
 			return nil, about("no join token was made, because it could not be recorded", err)
 		case first == nil:
 			return s.deps.Membership.JoinToken(id, record.Expires), nil
-		case !now.Before(first.Expires) || now.Before(first.NotBefore) || first.MadeWith != nil && s.deps.Signer.CheckJoinToken(hex.EncodeToString(id[:]), *first.MadeWith) != nil:
+		case !now.Before(first.Expires) || now.Before(first.NotBefore) || s.deps.Signer.HasRunOut(first.UntilRunS),
+			first.MadeWith != nil && s.deps.Signer.CheckJoinToken(hex.EncodeToString(id[:]), *first.MadeWith) != nil:
 			return nil, recantpb.Invalidf("this idempotency key made the join token %x, which has since expired or been revoked; use a new key", id)
 		}
 		return s.deps.Membership.JoinToken(id, first.Expires), nil
@@ -96,7 +97,7 @@ func (s *Service) ChangeNode(ctx context.Context, c Caller, req *recantpb.Change
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, []*recantpb.Write{w}, "the request to "+action+" "+req.Node, func() (*recantpb.NodeProgress, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the request to "+action+" "+req.Node, s.deps.Router.Layout().Control, func() (*recantpb.NodeProgress, error) {
 			return s.deps.Membership.ChangeNode(ctx, c.request(), req.Node, req.Action)
 		})
 	})
@@ -124,7 +125,7 @@ func (s *Service) Configure(ctx context.Context, c Caller, req *recantpb.Configu
 		// No setting soon mends the shard that would hold the record, so the caller is not kept waiting for that.
 		recording, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		return recorded(recording, s, c, []*recantpb.Write{w}, "the change of settings", func() (*recantpb.Settings, error) {
+		return recorded(recording, s, c, []*recantpb.Write{w}, "the change of settings", s.deps.Router.Layout().Control, func() (*recantpb.Settings, error) {
 			defer time.AfterFunc(2*recordBeforeFor, giveUp)
 			return s.deps.Membership.Configure(ctx, c.request(), req, marker)
 		})
@@ -174,7 +175,7 @@ func (s *Service) Finalize(ctx context.Context, c Caller, req *recantpb.Finalize
 		if err != nil {
 			return nil, err
 		}
-		return recorded(ctx, s, c, []*recantpb.Write{w}, "the end of the upgrade", func() (*recantpb.FinalizeResponse, error) {
+		return recorded(ctx, s, c, []*recantpb.Write{w}, "the end of the upgrade", s.deps.Router.Layout().Control, func() (*recantpb.FinalizeResponse, error) {
 			return &recantpb.FinalizeResponse{Format: uint32(format)}, s.deps.Membership.Finalize(ctx, format, status.LayoutVersion)
 		})
 	})

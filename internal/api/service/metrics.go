@@ -44,7 +44,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		requests: counter("recant_requests_total", "Requests served, by call and result.", "call", "code"),
-		items:    counter("recant_items_total", "Items of get and write requests, by call and result.", "call", "code"),
+		items:    counter("recant_items_total", "Items of get, write and transact requests, by call and result.", "call", "code"),
 		refusals: counter("recant_refusals_total", "Requests refused before they became a call: no valid token, malformed, or past the caller's share.", "code"),
 		latency: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "recant_request_seconds", Help: "Time from a decoded request to its reply, by call.",
@@ -81,6 +81,18 @@ func (m *metrics) observe(call string, code recantpb.Code, took time.Duration) {
 		s.requests().Inc()
 	} else {
 		m.requests.WithLabelValues(call, codeLabels[code]).Inc()
+	}
+}
+
+// observeItems counts a call's items by the results that its caller is given.
+func (m *metrics) observeItems(r rule, resp any, failure *recantpb.Error) {
+	if r.items == 0 {
+		return
+	}
+	if failure != nil {
+		m.items.WithLabelValues(r.name, codeLabels[failure.Code]).Add(float64(r.items))
+	} else if written, ok := resp.(*recantpb.WriteResponse); ok {
+		countItems(m, r.name, written.Results)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -50,9 +51,10 @@ type owed struct {
 }
 
 // owe must come before the act that the writes record. Disks that cannot take the note do not stop an operator from mending the cluster.
-func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write) {
+// It fails if the act needs other nodes and none has taken a copy, as the act could then outlast its record.
+func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write, among []cluster.NodeID) error {
 	if len(writes) == 0 {
-		return
+		return nil
 	}
 	now, shared := s.deps.Signer.Now(), s.ShareDebts != nil
 	var debts []debt
@@ -69,9 +71,11 @@ func (s *Service) owe(ctx context.Context, c Caller, writes []*recantpb.Write) {
 		debts = append(debts, d)
 	}
 	s.addDebts(debts)
-	if text, err := json.Marshal(debts); err == nil && shared {
-		s.ShareDebts(ctx, text)
+	text, err := json.Marshal(debts)
+	if err != nil || !shared {
+		return err
 	}
+	return s.ShareDebts(ctx, text, among)
 }
 
 // TakeDebts takes on what another node's ShareDebts was given.

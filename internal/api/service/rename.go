@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -79,11 +80,42 @@ func checkNotFormerName(p *auth.Policy, subject string) error {
 	}
 	for _, old := range p.FormerNamings {
 		if slices.Contains(editableClaims, old.Claim) && old.Prefix != "" && strings.HasPrefix(subject, old.Prefix) {
-			return recantpb.Invalidf("%q is a name from before subject_claim changed, and revoking it would miss what that user has handed out since; "+
-				"revoke %q followed by the user's claim %q, or a token of the cluster's own by its id", subject, now.Prefix, now.Claim)
+			return errFormerName(subject, now)
 		}
 	}
 	return nil
+}
+
+func errFormerName(subject string, now auth.Naming) error {
+	return recantpb.Invalidf("%q is a name from before subject_claim changed, and revoking it would miss what that user has handed out since; "+
+		"revoke %q followed by the user's claim %q, or a token of the cluster's own by its id", subject, now.Prefix, now.Claim)
+}
+
+const findSubjectWithin = 2 * time.Second
+
+// checkBareName is checkNotFormerName for a subject with no prefix, which also stands for the user of that name under the default one.
+// It passes if it is the subject of one of the cluster's own tokens.
+func (s *Service) checkBareName(ctx context.Context, p *auth.Policy, subject string) error {
+	now, _ := p.Naming()
+	if subject == "" || auth.IsBuiltIn(subject) || strings.HasPrefix(subject, now.Prefix) || checkNotFormerName(p, auth.DefaultSubjectPrefix+subject) == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, findSubjectWithin)
+	defer cancel()
+	found := false
+	err := s.eachChange(ctx, &recantpb.AuditRequest{Prefix: auth.TokenKeyPrefix}, func(change *recantpb.Change) (bool, error) {
+		var token auth.TokenRecord
+		err := json.Unmarshal(change.Value, &token)
+		found = token.Subject == subject
+		return found, err
+	})
+	switch {
+	case found:
+		return nil
+	case err != nil:
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the records of tokens cannot be read: %v", err)
+	}
+	return errFormerName(subject, now)
 }
 
 func (s *Service) suspensionsForRename(ctx context.Context, c Caller) ([]*recantpb.Suspension, error) {

@@ -10,32 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/access/auth/authtest"
 	"github.com/harbor-mutual/recant/internal/api/service/servicetest"
 	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
-
-func TestRevokingABareOldNameEndsAllOrNothing(t *testing.T) {
-	r := startRenaming(t)
-	r.name("oidc:", "preferred_username")
-	must[*pb.SignInChange](t)(r.Service.SetProvider(t.Context(), r.caller(r.admin), &pb.SetProviderRequest{Provider: &pb.Provider{
-		Issuer: r.idp.Issuer, Audience: authtest.Audience, SubjectPrefix: "sso:",
-		Rules: []*pb.RoleRule{{Claim: "groups", Value: "staff", Roles: []string{"operator"}}},
-	}}))
-	eve := r.idp.Token(map[string]any{"sub": "2", "preferred_username": "eve", "groups": "staff"})
-	job := must[*pb.IssueTokenResponse](t)(r.Service.IssueToken(t.Context(), r.caller(eve), &pb.IssueTokenRequest{Subject: "job", Roles: []string{"operator"}})).Token
-	r.wantAll(ok, eve, job)
-
-	r.revoke("eve")
-	_, own := r.Signer.Verify(eve)
-	_, handed := r.Signer.Verify(job)
-	var broken error
-	if own != nil && handed == nil {
-		broken = errors.New("her own token is void, and the one that she issued is good")
-	}
-	knownbug.Shows(t, "bare-old-name-revocation-spares-handed-out", broken)
-}
 
 // endsTokenOfFirstRelease revokes, in a finalized cluster, the issuer of a token whose record names none.
 func endsTokenOfFirstRelease(t *testing.T, provider *auth.Provider) bool {

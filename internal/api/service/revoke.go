@@ -23,7 +23,17 @@ const (
 func (s *Service) Revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequest) (*recantpb.SignInChange, error) {
 	return serve(ctx, s, c, rule{name: "revoke", anyOf: operators, changes: true}, func() (*recantpb.SignInChange, error) {
 		what := &recantpb.RevokeRequest{Id: req.Id, Subject: req.Subject, Keep: distinct(req.Keep)}
-		change, err := s.requestEdit(ctx, c, "revoke", req.Reason, what, func(p *auth.Policy) error { return s.revoke(ctx, c, what, p) })
+		var doubt error // about what the subject names, which must not hold up the revocation
+		change, err := s.requestEdit(ctx, c, "revoke", req.Reason, what, func(p *auth.Policy) error {
+			if doubt = s.checkBareName(ctx, p, req.Subject); doubt != nil && !isTransient(doubt) {
+				return doubt
+			}
+			return s.revoke(ctx, c, what, p)
+		})
+		if err == nil && doubt != nil {
+			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
+				"the revocation holds for the cluster's own tokens; if %q is a user's name from before subject_claim changed, revoke the new name too (%v)", req.Subject, doubt)
+		}
 		// Only a cluster that began in format 1 has untraced tokens. A restored one may have had its provider.
 		if err != nil || s.deps.Router.Layout().Format != 0 && !s.deps.Signer.HadUntracedProvider() {
 			return change, err

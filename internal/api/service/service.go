@@ -74,7 +74,8 @@ type Router interface {
 // Service serves the public calls. It is safe for concurrent use.
 type Service struct {
 	// ShareDebts, if it is set before use, passes owed records to other nodes' TakeDebts.
-	ShareDebts func(ctx context.Context, text []byte)
+	// It fails if none took them, and among has a node other than this one.
+	ShareDebts func(ctx context.Context, text []byte, among []cluster.NodeID) error
 
 	deps    Deps
 	metrics *metrics
@@ -132,6 +133,13 @@ type rule struct {
 	recovers bool
 	// leadsAway says that the call only helps a client to another node, so a fenced one asks nobody else about the caller.
 	leadsAway bool
+	// items is how many a request has. If it fails as a whole, each counts as failed.
+	items int
+}
+
+func (r rule) withItems(count int) rule {
+	r.items = count
+	return r
 }
 
 func anyone(*auth.Claims) bool { return true }
@@ -159,6 +167,7 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 		}
 	}
 	s.metrics.observe(r.name, failure.GetCode(), time.Since(start))
+	s.metrics.observeItems(r, resp, failure)
 	if failure != nil {
 		return nil, failure
 	}

@@ -124,12 +124,18 @@ func TestMetricsCountRequestsAndItems(t *testing.T) {
 	b := servicetest.New(nil)
 	must[*pb.WriteResponse](t)(b.Service.Write(t.Context(), admin(t, b), batchOf(put("a"), put("b"), put(""), put("c"))))
 	wantEqual(t, codeOf(b.Service.Audit(t.Context(), admin(t, b, "p/"), &pb.AuditRequest{})), forbidden)
+	reader := must[service.Caller](t)(b.Service.Authenticate(func(name string) []string {
+		return map[string][]string{service.HeaderAuthorization: {"Bearer " + b.Token(t, []auth.Role{auth.Reader})}}[name]
+	}))
+	wantEqual(t, codeOf(b.Service.Write(t.Context(), reader, batchOf(put("a"), put("b")))), forbidden)
+	wantEqual(t, codeOf(b.Service.Transact(t.Context(), admin(t, b), &pb.TransactRequest{Writes: []*pb.Write{put("")}})), invalid)
 	page := httptest.NewRecorder()
 	promhttp.HandlerFor(b.Registry, promhttp.HandlerOpts{}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/", nil))
 	for _, line := range []string{
 		`recant_items_total{call="write",code="ok"} 3`, `recant_items_total{call="write",code="invalid"} 1`,
 		`recant_requests_total{call="write",code="ok"} 1`, `recant_requests_total{call="audit",code="forbidden"} 1`,
-		`recant_request_seconds_count{call="write"} 1`,
+		`recant_request_seconds_count{call="write"} 2`, `recant_items_total{call="write",code="forbidden"} 2`,
+		`recant_requests_total{call="transact",code="invalid"} 1`, `recant_items_total{call="transact",code="invalid"} 1`,
 	} {
 		if !strings.Contains(page.Body.String(), line+"\n") {
 			t.Errorf("no line %s", line)

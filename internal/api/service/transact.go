@@ -19,14 +19,18 @@ var transactRule = rule{name: "transact", anyOf: writeRule.anyOf, changes: true}
 
 // Transact applies all its writes or none.
 func (s *Service) Transact(ctx context.Context, c Caller, req *recantpb.TransactRequest) (*recantpb.TransactResponse, error) {
-	batch, err := s.TransactEach(ctx, c, &recantpb.TransactBatch{Transactions: []*recantpb.TransactRequest{req}})
+	alone := &recantpb.TransactBatch{Transactions: []*recantpb.TransactRequest{req}}
+	batch, err := serve(ctx, s, c, c.ruleForAll(alone), func() (*recantpb.WriteResponse, error) {
+		batch, err := s.transact(ctx, c, alone)
+		if err == nil && batch.Results[0].Error != nil {
+			return nil, batch.Results[0].Error
+		}
+		return batch, err
+	})
 	if err != nil {
 		return nil, err
 	}
 	result := batch.Results[0]
-	if result.Error != nil {
-		return nil, result.Error
-	}
 	resp := &recantpb.TransactResponse{Txn: result.Txn, OutOfTurnKeys: result.OutOfTurnKeys}
 	for i, version := range result.Versions {
 		resp.Results = append(resp.Results, &recantpb.Ref{Key: req.Writes[i].Key, Version: version})
@@ -36,44 +40,49 @@ func (s *Service) Transact(ctx context.Context, c Caller, req *recantpb.Transact
 
 // TransactEach is to transactions what Write is to writes.
 func (s *Service) TransactEach(ctx context.Context, c Caller, req *recantpb.TransactBatch) (*recantpb.WriteResponse, error) {
-	return serve(ctx, s, c, c.ruleFor(transactRule, func() bool { return allTransactionsResolve(req.Transactions) }), func() (*recantpb.WriteResponse, error) {
-		if err := s.admitTransactions(ctx, c, req); err != nil {
-			return nil, err
-		}
-		all, newest := req.Transactions, make([]hlc.Timestamp, len(req.Transactions))
-		refusals := batch{writes: make([]*recantpb.Write, len(all))}
-		var doubts putsInDoubt
-		for i, t := range all {
-			var refusal error
-			if newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) }); refusal != nil {
-				refusals.refuseIf(i, refusal)
-				if err := c.Ticket.HoldRows(refusals.refusalBytes); err != nil {
-					return nil, err
-				}
+	return serve(ctx, s, c, c.ruleForAll(req), func() (*recantpb.WriteResponse, error) { return s.transact(ctx, c, req) })
+}
+
+func (c Caller) ruleForAll(req *recantpb.TransactBatch) rule {
+	return c.ruleFor(transactRule, func() bool { return allTransactionsResolve(req.Transactions) }).withItems(len(req.Transactions))
+}
+
+func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.TransactBatch) (*recantpb.WriteResponse, error) {
+	if err := s.admitTransactions(ctx, c, req); err != nil {
+		return nil, err
+	}
+	all, newest := req.Transactions, make([]hlc.Timestamp, len(req.Transactions))
+	refusals := batch{writes: make([]*recantpb.Write, len(all))}
+	var doubts putsInDoubt
+	for i, t := range all {
+		var refusal error
+		if newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) }); refusal != nil {
+			refusals.refuseIf(i, refusal)
+			if err := c.Ticket.HoldRows(refusals.refusalBytes); err != nil {
+				return nil, err
 			}
 		}
-		if len(all) > 0 && s.deps.Clock.Admit(ctx, slices.Max(newest)) != nil {
-			waiting, cancel := context.WithTimeout(ctx, time.Second) // they share one wait for the clock
-			defer cancel()
-			for i := range all {
-				refusals.refuseIf(i, about("reads", s.deps.Clock.Admit(waiting, newest[i])))
-			}
+	}
+	if len(all) > 0 && s.deps.Clock.Admit(ctx, slices.Max(newest)) != nil {
+		waiting, cancel := context.WithTimeout(ctx, time.Second) // they share one wait for the clock
+		defer cancel()
+		for i := range all {
+			refusals.refuseIf(i, about("reads", s.deps.Clock.Admit(waiting, newest[i])))
 		}
-		doubts.decide(ctx, s.deps.Records.Get, &refusals)
-		for i := range refusals.refused {
-			all[i] = nil
-		}
-		if err := c.Ticket.HoldMore(s.deps.Records.MemoryFor(all)); err != nil {
-			return nil, err
-		}
-		s.examineTransactions(ctx, c, all, &refusals)
-		results := s.deps.Records.Transact(ctx, c.author(), all)
-		for i, failure := range refusals.refused {
-			results[i] = &recantpb.WriteResult{Error: failure}
-		}
-		countItems(s.metrics, "transact", results)
-		return &recantpb.WriteResponse{Results: results}, nil
-	})
+	}
+	doubts.decide(ctx, s.deps.Records.Get, &refusals)
+	for i := range refusals.refused {
+		all[i] = nil
+	}
+	if err := c.Ticket.HoldMore(s.deps.Records.MemoryFor(all)); err != nil {
+		return nil, err
+	}
+	s.examineTransactions(ctx, c, all, &refusals)
+	results := s.deps.Records.Transact(ctx, c.author(), all)
+	for i, failure := range refusals.refused {
+		results[i] = &recantpb.WriteResult{Error: failure}
+	}
+	return &recantpb.WriteResponse{Results: results}, nil
 }
 
 // admitTransactions holds them together to the limits of a batch.

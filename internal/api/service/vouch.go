@@ -48,7 +48,7 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		case len(resp.Nodes) == 0 && req.All:
 			return resp, nil
 		case len(resp.Nodes) == 0:
-			return s.recordVouch(ctx, c, req, resp, func() error { return nil })
+			return s.recordVouch(ctx, c, req, resp, nil, func() error { return nil })
 		case refusal != nil:
 			return nil, refusal
 		case draft.Loses():
@@ -57,7 +57,7 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		if resp.Risk = vouchRisk; describePlan(draft).Finalizes {
 			resp.Risk += " The upgrade is now finalized, so the last release cannot be put back."
 		}
-		return s.recordVouch(ctx, c, req, resp, func() error {
+		return s.recordVouch(ctx, c, req, resp, s.peersIn(draft), func() error {
 			if _, err := driver.Apply(ctx, draft); err != nil {
 				return err
 			}
@@ -65,6 +65,20 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 			return err
 		})
 	})
+}
+
+// peersIn returns the nodes of a plan that this one can connect to as peers: those that run in its epoch.
+// If there are none, the plan itself has to do as the record, and it names the operator and the nodes.
+func (s *Service) peersIn(draft drive.Draft) (peers []cluster.NodeID) {
+	if s.deps.Recoveries.Fenced() != nil {
+		return nil
+	}
+	for _, r := range draft.Reports {
+		if string(r.Epoch) == s.deps.Router.Layout().Epoch && r.FencedBy == "" && !r.Contradicted && !r.Frozen() {
+			peers = append(peers, r.Node)
+		}
+	}
+	return peers
 }
 
 func (s *Service) checkVouch(req *recantpb.VouchRequest) error {
@@ -93,7 +107,7 @@ func (s *Service) repeatVouch(ctx context.Context, c Caller, request uint64) (*r
 }
 
 // recordVouch puts the operator's word for each node on record, beside the recovery's own.
-func (s *Service) recordVouch(ctx context.Context, c Caller, req *recantpb.VouchRequest, resp *recantpb.VouchResponse, act func() error) (*recantpb.VouchResponse, error) {
+func (s *Service) recordVouch(ctx context.Context, c Caller, req *recantpb.VouchRequest, resp *recantpb.VouchResponse, among []cluster.NodeID, act func() error) (*recantpb.VouchResponse, error) {
 	if !req.All {
 		resp.Nodes = append(resp.Nodes, req.Node)
 	}
@@ -103,7 +117,7 @@ func (s *Service) recordVouch(ctx context.Context, c Caller, req *recantpb.Vouch
 		w, _ := c.systemWrite(vouchKeyPrefix+node, map[string]string{"node": node}, req.Reason) // a node's name is valid text
 		writes = append(writes, w)
 	}
-	return recorded(ctx, s, c, writes, "the vouch for "+strings.Join(resp.Nodes, ", "), func() (*recantpb.VouchResponse, error) { return resp, act() })
+	return recorded(ctx, s, c, writes, "the vouch for "+strings.Join(resp.Nodes, ", "), among, func() (*recantpb.VouchResponse, error) { return resp, act() })
 }
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

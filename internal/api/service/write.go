@@ -18,7 +18,7 @@ var writeRule = rule{name: "write", anyOf: []auth.Role{auth.Writer}, changes: tr
 // If Write itself fails, no item was applied. A nil item stands for one that the transport could
 // not decode; it keeps its place and gets the code "invalid".
 func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteRequest) (*recantpb.WriteResponse, error) {
-	return serve(ctx, s, c, c.ruleFor(writeRule, func() bool { return allResolve(req.Writes) }), func() (*recantpb.WriteResponse, error) {
+	return serve(ctx, s, c, c.ruleFor(writeRule, func() bool { return allResolve(req.Writes) }).withItems(len(req.Writes)), func() (*recantpb.WriteResponse, error) {
 		if err := checkBatch(req.Writes); err != nil {
 			return nil, err
 		}
@@ -47,7 +47,6 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		for i, failure := range b.refused {
 			results[i] = &recantpb.WriteResult{Error: failure}
 		}
-		countItems(s.metrics, "write", results)
 		return &recantpb.WriteResponse{Results: results}, nil
 	})
 }

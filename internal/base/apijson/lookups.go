@@ -47,14 +47,27 @@ func DecodeCreateIndex(name string, body []byte) (*recantpb.CreateIndexRequest, 
 	return &recantpb.CreateIndexRequest{Name: name, Prefix: form.Prefix, Field: form.Field, Since: uint64(form.Since), Reason: form.Reason}, err
 }
 
+type leftOutForm struct {
+	Examined uint32 `json:"examined"`
+	More     bool   `json:"more"`
+	Missing  uint32 `json:"missing"`
+	Arrays   uint32 `json:"arrays"`
+	Objects  uint32 `json:"objects"`
+}
+
 func indexForm(x *recantpb.Index) any {
+	var leftOut *leftOutForm
+	if l := x.LeftOut; l != nil {
+		leftOut = &leftOutForm{l.Examined, l.More, l.Missing, l.Arrays, l.Objects}
+	}
 	return struct {
-		Name   string  `json:"name"`
-		Prefix string  `json:"prefix"`
-		Field  string  `json:"field"`
-		Since  instant `json:"since"`
-		State  string  `json:"state"`
-	}{x.Name, x.Prefix, x.Field, instant(x.Since), Name(x.State)}
+		Name    string       `json:"name"`
+		Prefix  string       `json:"prefix"`
+		Field   string       `json:"field"`
+		Since   instant      `json:"since"`
+		State   string       `json:"state"`
+		LeftOut *leftOutForm `json:"left_out,omitzero"`
+	}{x.Name, x.Prefix, x.Field, instant(x.Since), Name(x.State), leftOut}
 }
 
 func indexesForm(list *recantpb.IndexList) any {

@@ -24,7 +24,12 @@ const (
 	// Seams has a layout say what its restore may have lost.
 	Seams Feature = 5
 
-// The layout and settings.
+	// The layout and settings.
 
-// Access.
+	// Access.
+
+	// NamedOpenLists refuses a gRPC request that changes records, unless it names the lists that it leaves open.
+	NamedOpenLists Feature = 5
+	// Odometer is the cluster's running time, which heartbeats and tokens carry.
+	Odometer Feature = 5
 )

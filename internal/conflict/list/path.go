@@ -189,6 +189,8 @@ func (s *Lists) handleRetrace(ctx context.Context, r *replica.Replica, req *pb.R
 		resp.Causes, resp.Scans = shown.GetReads(), shown.GetScans()
 		if len(c.Drawn()) > 0 { // release 0.3.0 takes them as they come, and what it replaced counts last
 			resp.Causes = append(change.RefProtos(c.Suspects()), resp.Causes[0])
+		} else if prev := (change.Ref{Key: c.Key, Version: c.Prev}); c.Overwrite && slices.Contains(c.Reads, prev) {
+			resp.Causes = slices.Insert(resp.Causes, 0, prev.Proto())
 		}
 	}
 	return resp, nil

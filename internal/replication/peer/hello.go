@@ -53,7 +53,7 @@ func (t *Transport) sendHello(l *link) {
 	t.Send(l.node.ID, hello, Encode(&wire.Heartbeat{
 		Reading:       encodeReading(t.agreement.ReadingFor(hlc.NodeID(l.node.ID))),
 		LayoutVersion: t.View.Layout().Version, Needed: l.needed.Load(),
-		RoundTrips: speed.GetRoundTrips(), Sync: speed.GetSync(),
+		RoundTrips: speed.GetRoundTrips(), Sync: speed.GetSync(), RunNs: int64(t.Odometer.Read()),
 		Hung: t.hangs != nil && t.hangs(),
 	}))
 }
@@ -70,6 +70,7 @@ func (t *Transport) receiveHello(l *link, payload []byte) error {
 	if h.Needed {
 		l.keep()
 	}
+	t.Odometer.Raise(time.Duration(h.RunNs))
 	t.View.Heard(l.node.ID, h.LayoutVersion)
 	age, echoed := t.agreement.Receive(hlc.NodeID(l.node.ID), decodeReading(h.Reading))
 	if echoed {

@@ -68,6 +68,9 @@ type Receiver interface {
 
 // Transport is a node's end of all its peer connections.
 type Transport struct {
+	// Odometer is shared with the peers once it has started.
+	Odometer hlc.Odometer
+
 	Config
 	tls       *tls.Config
 	agreement *hlc.Agreement

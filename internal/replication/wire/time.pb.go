@@ -32,7 +32,9 @@ type Heartbeat struct {
 	RoundTrips []*RoundTrip `protobuf:"bytes,4,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	Sync       *Quartiles   `protobuf:"bytes,5,opt,name=sync,proto3" json:"sync,omitempty"`
 	// Since format 4. A write has long been waiting for the sender's disk.
-	Hung          bool `protobuf:"varint,6,opt,name=hung,proto3" json:"hung,omitempty"`
+	Hung bool `protobuf:"varint,6,opt,name=hung,proto3" json:"hung,omitempty"`
+	// The reading of the sender's odometer.
+	RunNs         int64 `protobuf:"varint,7,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Heartbeat) GetHung() bool {
 		return x.Hung
 	}
 	return false
+}
+
+func (x *Heartbeat) GetRunNs() int64 {
+	if x != nil {
+		return x.RunNs
+	}
+	return 0
 }
 
 type RoundTrip struct {
@@ -444,7 +453,7 @@ var File_internal_replication_wire_time_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"\n" +
-	"$internal/replication/wire/time.proto\x12\vrecant.wire\"\xf8\x01\n" +
+	"$internal/replication/wire/time.proto\x12\vrecant.wire\"\x8f\x02\n" +
 	"\tHeartbeat\x123\n" +
 	"\areading\x18\x01 \x01(\v2\x19.recant.wire.ClockReadingR\areading\x12%\n" +
 	"\x0elayout_version\x18\x02 \x01(\x04R\rlayoutVersion\x12\x16\n" +
@@ -452,7 +461,8 @@ const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"\vround_trips\x18\x04 \x03(\v2\x16.recant.wire.RoundTripR\n" +
 	"roundTrips\x12*\n" +
 	"\x04sync\x18\x05 \x01(\v2\x16.recant.wire.QuartilesR\x04sync\x12\x12\n" +
-	"\x04hung\x18\x06 \x01(\bR\x04hung\"K\n" +
+	"\x04hung\x18\x06 \x01(\bR\x04hung\x12\x15\n" +
+	"\x06run_ns\x18\a \x01(\x03R\x05runNs\"K\n" +
 	"\tRoundTrip\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
 	"\x04took\x18\x02 \x01(\v2\x16.recant.wire.QuartilesR\x04took\"A\n" +

@@ -49,6 +49,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Hung {
 		i--
 		if m.Hung {
@@ -416,6 +421,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Hung {
 		n += 2
 	}
+	if m.RunNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -727,6 +735,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Hung = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunNs", wireType)
+			}
+			m.RunNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
@@ -75,8 +76,25 @@ func (a *app) createIndexCommand() *cobra.Command {
 				return a.waitFailed("index", req.Name, err)
 			}
 		}
+		defer a.noteLeftOut(index)
 		return a.result(index, func() { a.printf("%s is %s\n", index.Name, apijson.Name(index.State)) })
 	})
+}
+
+func (a *app) noteLeftOut(index *recantpb.Index) {
+	l, among := index.GetLeftOut(), "the"
+	count := l.GetMissing() + l.GetArrays() + l.GetObjects()
+	if count == 0 {
+		return
+	}
+	if l.More {
+		among = "the first"
+	}
+	a.notef("No lookup finds %d of %s %d records under %q. The field %q is missing in %d, an array in %d, and an object in %d.",
+		count, among, l.Examined, index.Prefix, index.Field, l.Missing, l.Arrays, l.Objects)
+	if l.Missing > 0 && strings.Contains(index.Field, ",") {
+		a.notef("An index has one field, so the comma is taken as part of its name.")
+	}
 }
 
 func (a *app) listIndexes(ctx context.Context, c *client.Client, _ []string) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"testing"
 	"time"
 
@@ -35,6 +36,38 @@ func TestTokensExpireByTheAgreedTimeOnceTheClocksAreMended(t *testing.T) {
 		want("its successor", s.issue("leaked", time.Hour), recantpb.Code_CODE_UNSPECIFIED)
 		time.Sleep(12 * time.Second)
 		want("a new token past its lifetime", brief, recantpb.Code_CODE_UNAUTHENTICATED)
+	})
+}
+
+func TestAnExpiredTokenStaysSoThroughASetbackAndARestart(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		brief, lasting := s.issue("brief", 30*time.Second), s.issue("lasting", time.Hour)
+		requireExpired := func(when string) {
+			for _, m := range s.machines {
+				if _, err := get(m.bearer(brief), "k"); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
+					t.Errorf("%s, the expired token gives %v", when, err)
+				}
+				if _, err := get(m.bearer(lasting), "k"); err != nil {
+					t.Errorf("%s, a token with time left gives %v", when, err)
+				}
+			}
+		}
+		time.Sleep(35 * time.Second)
+		requireExpired("at first")
+		for _, m := range s.machines {
+			m.skew.Store(int64(-2 * time.Minute))
+		}
+		time.Sleep(10 * time.Second)
+		requireExpired("after the setback")
+		for _, m := range s.machines {
+			m.stop()
+		}
+		s.machines[0].lose(path.Join(path.Dir(dataDir), "odometer"))
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.awaitHealth()
+		requireExpired("after a restart")
 	})
 }
 

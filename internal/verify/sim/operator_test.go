@@ -41,7 +41,8 @@ func callService[Client, Req, Resp any](m *machine, client func(grpc.ClientConnI
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), callPatience)
 	defer cancel()
-	return rpc(client(conn), metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+m.world.token, recantpb.AllKeysHeader, fmt.Sprint(recantpb.GrantsOfAllKeys(req))), req)
+	return rpc(client(conn), metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+m.world.token, recantpb.AllKeysHeader, fmt.Sprint(recantpb.GrantsOfAllKeys(req)),
+		recantpb.AnyHeader, "actors,keys,fields"), req)
 }
 
 func (m *machine) status() (*recantpb.StatusResponse, error) {

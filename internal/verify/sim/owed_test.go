@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"path"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -58,11 +56,35 @@ func TestAVouchIsRecordedThoughItsNodeReachesNoPeerAndLosesItsNote(t *testing.T)
 		dead.start()
 		s.awaitHealth()
 		time.Sleep(time.Minute) // any node that owes the record writes it within seconds
-		var broken error
 		if history := answer(s, api.Audit, &recantpb.AuditRequest{Prefix: "_vouch/"}).Changes; len(history) != len(others) {
-			broken = fmt.Errorf("the vouch went ahead, and history has %v", history)
+			s.t.Errorf("the vouch went ahead, and history has %v", history)
 		}
-		knownbug.Shows(s.t, "owed-record-is-on-one-disk", broken)
+	})
+}
+
+// The node is cut off from when it notes the record until it has answered.
+func TestAVouchWhoseRecordReachesNoPeerIsNotCarriedOut(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		dead, others := s.powerCut()
+		time.Sleep(5 * time.Second)
+		via, note := others[0], path.Join(path.Dir(dataDir), "owed")
+		isolate := sync.OnceValue(func() func() { return s.isolate(via) })
+		via.disk.Trap(func(op simdisk.Op) error {
+			if strings.HasPrefix(op.Path, note) {
+				isolate()
+			}
+			return nil
+		})
+		_, err := call(via, api.Vouch, &recantpb.VouchRequest{All: true})
+		if recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE || !strings.Contains(err.Error(), "was not carried out") {
+			s.t.Errorf("the vouch gave %v", err)
+		}
+		isolate()()
+		time.Sleep(5 * time.Second)
+		if resp, err := call(via, api.Vouch, &recantpb.VouchRequest{All: true}); len(resp.GetNodes()) != len(others) {
+			s.t.Errorf("once its peer was back, the vouch gave %v, %v", resp, err)
+		}
+		dead.start()
 	})
 }
 

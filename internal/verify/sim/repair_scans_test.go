@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -194,11 +192,9 @@ func TestAPathTakesTheVersionThatAnOverwriteReplaced(t *testing.T) {
 		reads := []client.Ref{{Key: "j", Version: other}, {Key: "k", Version: replaced}}
 		_, err = d.client.Put(d.t.Context(), client.Write{Key: "k", Value: []byte(`{"p":901}`), Overwrite: true, Reads: reads})
 		d.must(err)
-		var wrong error
 		if steps := answer(d.scenario, api.GetConflictPath, &recantpb.GetConflictPathRequest{Id: d.rollBack("a"), Key: "k"}).Steps; steps[len(steps)-1].Version != uint64(replaced) {
-			wrong = fmt.Errorf("the path is %v", steps)
+			d.t.Errorf("the path is %v", steps)
 		}
-		knownbug.Shows(d.t, "path-passes-over-overwritten-version", wrong)
 	})
 }
 

@@ -13,7 +13,20 @@ func testLookups(c caller) {
 		"refusals": testLookupsThatAreRefused,
 		"prefixes": testIndexesKeepToPrefixes,
 		"an undo":  testATotalThatMissedARecord,
+		"left out": testAnIndexSaysWhatItLeavesOut,
 	})
+}
+
+func testAnIndexSaysWhatItLeavesOut(c caller) {
+	for i, value := range []any{object{"a": object{"b": 1}}, object{"a": object{"b": nil}}, object{"a": object{"b": []int{1}}},
+		object{"a": object{"b": []int{}}}, object{"a": object{"b": object{}}}, object{"a": []any{object{"b": 1}}}, object{"c": 1}, 5} {
+		c.call("PUT", "/v1/records/"+c.name(fmt.Sprint("r/", i)), object{"value": value}).ok()
+	}
+	c.index("a.b")
+	got := fmt.Sprint(decode[object](c.call("GET", c.indexPath(), nil).ok())["left_out"])
+	if want := "map[arrays:2 examined:8 missing:3 more:false objects:1]"; got != want {
+		c.Errorf("the index leaves out %s, want %s", got, want)
+	}
 }
 
 func (c caller) indexName() string { return fmt.Sprintf("%x", c.space) }

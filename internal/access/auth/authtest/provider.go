@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"github.com/golang-jwt/jwt/v5"
 )
 
 // Audience is whom the provider's tokens are for.
@@ -72,14 +72,18 @@ func (p *Provider) ReplaceKey() {
 }
 
 // Token returns an hour's token for "ann". The claims add to the usual ones or replace them.
-func (p *Provider) Token(claims map[string]any) string {
-	all := map[string]any{"iss": p.Issuer, "aud": Audience, "sub": "ann", "iat": time.Now().Unix(), "exp": time.Now().Add(time.Hour).Unix()}
+func (p *Provider) Token(claims map[string]any) string { return p.TokenOfType("JWT", claims) }
+
+// TokenOfType is Token with a value for the header "typ".
+func (p *Provider) TokenOfType(kind string, claims map[string]any) string {
+	all := jwt.MapClaims{"iss": p.Issuer, "aud": Audience, "sub": "ann", "iat": time.Now().Unix(), "exp": time.Now().Add(time.Hour).Unix()}
 	maps.Copy(all, claims)
 	maps.DeleteFunc(all, func(_ string, claim any) bool { return claim == nil })
-	text, err := json.Marshal(all)
+	k, unsigned := p.current.Load(), jwt.NewWithClaims(jwt.SigningMethodES256, all)
+	unsigned.Header["typ"], unsigned.Header["kid"] = kind, k.PublicKeys[0].KeyID
+	token, err := unsigned.SignedString(k.key)
 	if err != nil {
 		p.t.Fatal(err)
 	}
-	k := p.current.Load()
-	return oidctest.SignIDToken(k.key, k.PublicKeys[0].KeyID, oidc.ES256, string(text))
+	return token
 }

@@ -83,6 +83,7 @@ func versionText(version uint64) string { return fmt.Sprintf("%016x", version) }
 
 func (r *run) intercept(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 	head := headersOf(ctx)
+	ctx = metadata.AppendToOutgoingContext(ctx, pb.AnyHeader, "actors,keys,fields") // its lists are never empty by mistake
 	head.each(r.Token, func(name, value string) { ctx = metadata.AppendToOutgoingContext(ctx, name, value) })
 	var header, trailer metadata.MD
 	err := invoke(ctx, method, req, reply, conn, append(opts, grpc.Header(&header), grpc.Trailer(&trailer))...)

@@ -30,6 +30,14 @@ const search = (indexes, given) => form('card filters', (typed) => go('lookup', 
   field('Equals', 'equals', given.equals), field('Or from', 'from', given.from), field('Up to, not including', 'to', given.to),
   field('Show only these fields', 'fields', given.fields), submitButton('Find'));
 
+/** Says which records no lookup through an index finds, if there are any. */
+async function leftOut(name) {
+  const { left_out: left, field: path } = await api.get(api.path`/v1/indexes/${name}`);
+  const count = left ? left.missing + left.arrays + left.objects : 0;
+  return count > 0 && h('p.muted', `No lookup finds ${count} of the ${left.more ? 'first ' : ''}${left.examined} records under this index's prefix. `
+    + `The field ${path} is missing in ${left.missing}, an array in ${left.arrays}, and an object in ${left.objects}.`);
+}
+
 export function lookupPage(given) {
   const add = () => dialog({
     title: 'Index a field', verb: 'Build it',
@@ -44,7 +52,7 @@ export function lookupPage(given) {
   const region = load(async () => {
     const { indexes } = await api.get('/v1/indexes');
     return [
-      indexes.length > 0 && [search(indexes, given), given.index && results(given)],
+      indexes.length > 0 && [search(indexes, given), given.index && [load(() => leftOut(given.index).catch(() => false), ''), results(given)]],
       card('Indexes', indexes.length === 0 ? h('div.padded.muted', 'None. An operator can index a field of the records under a prefix.') : table([
         { title: 'Name', cell: ({ name }) => name, style: 'name' },
         { title: 'Prefix', cell: ({ prefix }) => h('code', prefix) },

@@ -84,6 +84,8 @@ func TestAPausedRollbackAndABulkMergeCarryOnInMoreGroups(t *testing.T) {
 	b, _ := original.take(folderShelf(t.TempDir()))
 	wider := regroup(t, b, 3, 12)
 	status := must(wider.Rollback(ctx, id))
+	paused.Gaps = wider.gaps() // the old cluster may have resumed it
+	paused.Warnings = append([]string{"Recovery 1 may have lost some of this rollback's reverts. The counts are of what is left. Resuming it makes those again, with the same cut."}, paused.Warnings...)
 	if diff := cmp.Diff(paused, status, protocmp.Transform(), protocmp.IgnoreFields(status, "groups", "traced_to")); diff != "" {
 		t.Errorf("the paused rollback (-before +after):\n%s", diff)
 	}

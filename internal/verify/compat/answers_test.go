@@ -140,16 +140,20 @@ func joinGroups(status protoreflect.Message) {
 // wantAsWritten puts the archive's questions to every node, so that each reads its own history.
 func (s *site) wantAsWritten(n *notes) {
 	s.settle()
-	for _, a := range n.Answers {
+	for asked, a := range n.Answers {
 		method := service.Methods().ByName(protoreflect.Name(a.Method))
 		req, want := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
 		check(protojson.Unmarshal(a.Request, req))
 		check(protojson.Unmarshal(a.Reply, want))
+		s.clearSeam(want)
 		s.clearUnstored(want, n.Format)
 		for i, conn := range s.conns {
 			got := dynamicpb.NewMessage(method.Output())
 			if err := conn.Invoke(s.as(s.token), fullName(a.Method), req, got); err != nil {
 				s.t.Fatalf("n%d, %s %s: %v", i+1, a.Method, a.Request, err)
+			}
+			if named := s.clearSeam(got); asked == 0 && named != (s.seam.Epoch != 0) { // that is the audit of everything
+				s.t.Errorf("n%d names the gap of its restore: %v", i+1, named)
 			}
 			if s.clearUnstored(got, n.Format); !proto.Equal(want, got) {
 				s.t.Fatalf("n%d, %s %s (-written +now):\n%s", i+1, a.Method, a.Request, cmp.Diff(want, got, protocmp.Transform()))

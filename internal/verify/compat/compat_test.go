@@ -147,10 +147,10 @@ func checkArchive(t *testing.T, archive string) {
 // restore starts a cluster from a backup, with its groups or else with so many.
 func restore(t *testing.T, b *backup.Backup, groups int) *site {
 	dir := t.TempDir()
-	_, token, err := b.Restore(t.Context(), node.InitOptions{Dir: dir, Nodes: members(), Groups: groups}, new(backup.Progress))
+	layout, token, err := b.Restore(t.Context(), node.InitOptions{Dir: dir, Nodes: members(), Groups: groups}, new(backup.Progress))
 	check(err)
 	s := start(t, dir, token, store.Options{})
-	s.regrouped = groups != 0
+	s.regrouped, s.seam = groups != 0, layout.Seam
 	return s
 }
 

@@ -148,7 +148,10 @@ func (w *wanderer) settleConflicts(id string) {
 // previews are read from the groups' own lists of decisions, which nothing in an interview is.
 func (s *site) previews() (previews []*pb.Preview) {
 	for r, err := range s.Rollbacks(s.t.Context()) {
-		p := must(s.Service().PreviewRollback(s.t.Context(), &pb.PreviewRollbackRequest{Id: must(r, err).Id}))
+		if len(must(r, err).Select.GetGaps()) > 0 { // each restore adds one
+			continue
+		}
+		p := must(s.Service().PreviewRollback(s.t.Context(), &pb.PreviewRollbackRequest{Id: r.Id}))
 		p.AsOf, p.Rollback = 0, nil
 		previews = append(previews, p)
 	}

@@ -47,6 +47,8 @@ type site struct {
 	crash func()
 	// regrouped says that the cluster has more groups than the one that gave the answers.
 	regrouped bool
+	// seam is that of the restore that made it, if one did.
+	seam cluster.Seam
 }
 
 // start runs the folders in dir as after a reboot, and waits until every replica takes part.

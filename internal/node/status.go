@@ -175,6 +175,7 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 	group := &recantpb.GroupStatus{SharesMachine: layout.Crowding(layout.Wanted(g)).SharesMachine()}
 	group.Moving = layout.Unsettled(g)
 	var leaderTerm uint64
+	var stuck []string
 	for _, id := range layout.Holders(g) {
 		r := reports[id-1].GetReplicas()[uint32(g)]
 		if r == nil {
@@ -189,12 +190,19 @@ func groupStatus(layout *cluster.Layout, g cluster.GroupID, reports []*wire.Node
 			}
 		}
 		if parent, newborn := layout.Newborn(g); newborn {
-			showParent(r, reports[id-1].GetReplicas()[uint32(parent)])
+			unmade := r.State == "joining"
+			if showParent(r, reports[id-1].GetReplicas()[uint32(parent)]); unmade && r.State == "doubtful" && r.NeedsVouch && len(r.WaitingFor) == 0 {
+				stuck = append(stuck, r.Node)
+			}
 		}
 		if r.Leads && r.Term > leaderTerm {
 			leaderTerm, group.Leader = r.Term, r.Node
 		}
 		group.Replicas = append(group.Replicas, r)
+	}
+	// A node whose parent waits only for an operator makes no heir that could answer, so nobody should be told to bring it back.
+	for _, r := range group.Replicas {
+		r.WaitingFor = slices.DeleteFunc(slices.Clone(r.WaitingFor), func(node string) bool { return slices.Contains(stuck, node) })
 	}
 	if leadsInVain(group) {
 		group.Leader = ""

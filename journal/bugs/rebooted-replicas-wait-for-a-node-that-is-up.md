@@ -1,7 +1,7 @@
 # Two rebooted replicas waited for a node that was up
 
-- **Found by:** A model developer, once, in seed 1007 of `TestSplittingSeeds`, which is not among those that CI runs. Thirty more runs of that seed passed.
-- **How it showed:** Amid splits, one of three nodes went to another machine and back, and its replicas were empty. The other two lost power. After the faults, all three were up and in doubt. The status asked for a vouch, but in two groups that were `moving` it also said that the rebooted replicas were waiting for the third. The test's operator does not vouch while that is so, and the test ended after 30 s.
-- **Cause:** Not found. Waiting for a vouch is right there, but naming a node that is up is not. Whether a vouch would have ended the wait is not known.
-- **Fix:** None.
-- **Test:** None, as the seed does not repeat it.
+- **Found by:** Model developers, once in seed 1007 of `TestSplittingSeeds`, and once in seed 2 of `TestUnitSeeds`. Neither seed repeats it.
+- **How it showed:** Amid splits, one of three nodes lost part of its disk, and the other two lost power. All three came up in doubt. The status asked for a vouch, but also said that the rebooted replicas were waiting for the third node, which was up. The test's operator does not vouch while that is so.
+- **Cause:** The third node still had the parent, without its seal. That parent waited for an operator, rightly, so the node made no heirs, and the other nodes' heirs got no answer from it. The status showed the parent's state under each heir, and the heirs' wait beside it.
+- **Fix:** The status leaves out a wait for a node whose parent waits only for an operator. The advice is then that for a lost disk beside rebooted ones. A vouch ends the wait, and loses nothing.
+- **Test:** `TestHeirsNameNoNodeThatItselfWaitsForAnOperator`, in internal/verify/sim. Without the fix it gives the same status as the two seeds.

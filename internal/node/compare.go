@@ -233,7 +233,7 @@ func (r *rollCall) compareOnce(ctx context.Context, data *inspection) (passed bo
 		if identities.differ > 0 {
 			text += "The node that differs from the rest has a damaged " + identityFile + ": put back a copy of its own. "
 		}
-		return text + "If a node is gone, start this one with --upgrade-without NODE"
+		return text + "If a node is gone, start this one with --upgrade --upgrade-without NODE"
 	})
 	return ctx.Err() == nil && identities.passes(1) && histories.passes(layout.Replicas()/2) && data.settled(answers, histories.missing)
 }

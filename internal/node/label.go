@@ -160,7 +160,7 @@ func openFolder(ctx context.Context, o *Options, layout *cluster.Layout) error {
 		return err
 	}
 	hideIdentity(*o)
-	if err := leaveFormat1(ctx, o, layout, certain); err != nil || !certain {
+	if err := leaveOldFormat(ctx, o, layout, certain); err != nil || !certain {
 		return err
 	}
 	return claimData(*o)

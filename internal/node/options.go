@@ -45,7 +45,9 @@ type Options struct {
 	// JustMade is the word of whoever has created the cluster a moment ago, and now starts it. Any other first start
 	// may be of folders that have been deployed before, and waits for news of a later layout.
 	JustMade bool
-	// UpgradeWithout names the members that a node need not hear from before it leaves format 1.
+	// Upgrade lets the node take its cluster out of a format that this build only reads. That cannot be undone.
+	Upgrade bool
+	// UpgradeWithout names the members that it need not hear from before that.
 	UpgradeWithout []string
 	Log            *slog.Logger
 

@@ -14,10 +14,14 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
-// Greeting is what a node tells a member who asks, even while it waits to leave format 1.
+// Greeting is what a node tells a member who asks, even while it waits to leave an old format.
 type Greeting struct {
-	// Upgraded says that its folder has left format 1, or never was in it, or that it has heard from all.
-	Upgraded      bool   `json:"upgraded"`
+	// Newest is its build's newest format. Releases up to 0.4.0 leave it out.
+	Newest cluster.Format `json:"newest,omitempty"`
+	// Upgraded says that it takes part in a format that its build writes, or that it has heard from all.
+	Upgraded bool `json:"upgraded"`
+	// Unwilling says that it needs an upgrade, and was not told to make one.
+	Unwilling     bool   `json:"unwilling,omitempty"`
 	LayoutVersion uint64 `json:"layout_version"`
 	Epoch         string `json:"epoch,omitempty"`
 	// Process is drawn at each start. It is zero while the node waits.
@@ -71,14 +75,14 @@ func converse(ctx context.Context, dial DialFunc, own *tls.Config, node cluster.
 	return talk(conn)
 }
 
-// Standby is a node that waits to leave format 1.
+// Standby is a node that waits to leave an old format.
 type Standby struct {
 	Identity *cluster.Identity
 	TLS      *tls.Config
 	// View takes any layout that a member brings.
-	View     *cluster.View
-	HeardAll bool
-	Compare  Comparer
+	View                *cluster.View
+	HeardAll, Unwilling bool
+	Compare             Comparer
 	// Without returns what a greeting has under that name.
 	Without func() []string
 }
@@ -108,7 +112,7 @@ func (s Standby) Serve(ctx context.Context, listener net.Listener) {
 			case conn.ConnectionState().NegotiatedProtocol == compareProtocol:
 				_ = s.Compare.serve(ctx, conn)
 			case conn.ConnectionState().NegotiatedProtocol == greetProtocol:
-				_ = Greeting{Upgraded: s.HeardAll, Without: s.Without()}.serve(conn, s.Identity, s.View)
+				_ = Greeting{Upgraded: s.HeardAll, Unwilling: s.Unwilling, Without: s.Without()}.serve(conn, s.Identity, s.View)
 			}
 		})
 	}

@@ -106,7 +106,7 @@ func (t *Transport) bringLayout(ctx context.Context, node cluster.Node, layout *
 // this one's layout has the authority's word for it.
 func (g Greeting) serve(conn *tls.Conn, identity *cluster.Identity, view *cluster.View) error {
 	layout := view.Layout()
-	g.LayoutVersion, g.Epoch, g.Facts = layout.Version, layout.Epoch, identity.Facts(layout)
+	g.Newest, g.LayoutVersion, g.Epoch, g.Facts = cluster.Supported.Newest, layout.Version, layout.Epoch, identity.Facts(layout)
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ type Config struct {
 	TrustWall bool
 	Dial      DialFunc
 	Log       *slog.Logger
-	// UpgradeWithout is passed on to the members that have yet to leave format 1.
+	// UpgradeWithout is passed on to the members that have yet to leave an old format.
 	UpgradeWithout []string
 }
 

@@ -86,6 +86,7 @@ cluster.json in the folder lists the nodes, and has a token with every role.`,
 	countFlag(flags, &o.Zones, "zones", "deal the nodes into this `number` of zones (default: each is its own)")
 	flags.IntVar(&o.BasePort, "base-port", defaultPort, "the first `port` of a new cluster, which uses three a node; 0 picks free ones")
 	flags.StringVar(&o.Cores, "cores", "", "confine all the nodes to these `cores`, such as 0-5 (Linux)")
+	flags.BoolVar(&o.Upgrade, "upgrade", false, upgradeUsage)
 	flags.StringArrayVar(&o.NodeArgs, "node-arg", nil, "an `argument` for each \"recant node\", such as --cache=1GiB (repeatable)")
 	return cmd
 }

@@ -23,6 +23,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+const upgradeUsage = "take a cluster from before release 0.4.0, or never finalized on that, to format 4; all nodes must be stopped first, and it cannot be undone"
+
 func (a *app) nodeCommand() *cobra.Command {
 	var o node.Options
 	cmd := &cobra.Command{
@@ -55,7 +57,8 @@ With --join it first becomes a member of a running cluster, unless the folder is
 	var joining joinFlags
 	joining.bind(cmd)
 	flags.BoolVar(&o.Rescue, "rescue", false, "write rescue.token in the folder: an operator's token that this node alone accepts, for an hour")
-	flags.StringSliceVar(&o.UpgradeWithout, "upgrade-without", nil, "in the upgrade from release 0.1.0, do not wait for these absent `nodes`")
+	flags.BoolVar(&o.Upgrade, "upgrade", false, upgradeUsage)
+	flags.StringSliceVar(&o.UpgradeWithout, "upgrade-without", nil, "with --upgrade, do not wait for these absent `nodes`")
 	flags.BoolVar(&o.RequireIdempotencyKeys, "require-idempotency-keys", false, "refuse HTTP writes that have no idempotency key, as a proxy may repeat them")
 	flags.BoolVar(&o.TrustClock, "trust-clock", false, "if no running node has kept the time, take it from this machine's clock, and do not wait for others")
 	offset := clockOffsetFlag(cmd)

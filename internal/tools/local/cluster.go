@@ -57,6 +57,8 @@ type Cluster struct {
 	Dir string `json:"-"`
 	// Binary is the program that nodes run. Empty means this one.
 	Binary string `json:"-"`
+	// Upgrade starts nodes with --upgrade.
+	Upgrade bool `json:"-"`
 
 	launch launch
 	// justMade holds from the cluster's creation until its nodes have first started.

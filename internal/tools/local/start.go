@@ -128,6 +128,9 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 	if cores > 0 {
 		args = append(args, fmt.Sprint("--cores=", (cores+len(c.Nodes)-1)/len(c.Nodes)))
 	}
+	if c.Upgrade {
+		args = append(args, "--upgrade")
+	}
 	if clockOffset != 0 {
 		args = append(args, "--clock-offset="+clockOffset.String())
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	Cores string
 	// NodeArgs are added to each `recant node` command.
 	NodeArgs []string
+	// Upgrade starts the nodes with --upgrade, this time only.
+	Upgrade bool
 	// Init makes the nodes' folders. Nil means node.Init.
 	Init node.InitFunc
 }
@@ -56,7 +58,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Binary = o.Binary
+	c.Binary, c.Upgrade = o.Binary, o.Upgrade
 	defer func() { c.justMade = false }()
 
 	started := make([]bool, len(c.Nodes))

@@ -10,22 +10,16 @@ import (
 
 func TestTheLastReleaseReadsOnlyBackupsFromBeforeTheFinalize(t *testing.T) {
 	slow.Test(t)
-	fromEachRollingRelease(t, backUpAroundTheFinalize)
-}
-
-func backUpAroundTheFinalize(t *testing.T, last, next build, format uint32) {
+	last, next := compileRelease(t, lastRelease), compile(t)
 	s, place := up(t, last), t.TempDir()
-	checkBackup := []string{"backup", "check", place}
-	if format >= 3 {
-		checkBackup = append(checkBackup, "--any-signer")
-	}
+	checkBackup := []string{"backup", "check", place, "--any-signer"}
 	s.run(last, "put", "before", "1")
 	s.killAll()
 	for _, name := range []string{"n1", "n2", "n3"} {
 		check(s.restart(name, next))
 	}
 	c := s.dial(s.Token)
-	s.awaitWhole(c, format)
+	s.awaitWhole(c, lastFormat)
 	s.run(next, "backup", "create", place)
 	s.run(last, checkBackup...)
 

@@ -27,41 +27,70 @@ const (
 	firstRelease  = "2c32cb6"
 	secondRelease = "8c464cd"
 	thirdRelease  = "f380cd7"
+	lastRelease   = "7aaba1c5"
+	lastFormat    = 4
 	newestFormat  = 5
 )
 
-// fromEachRollingRelease runs a test for each release that can share a cluster with this build, and gives it that release's format.
-func fromEachRollingRelease(t *testing.T, test func(t *testing.T, last, next build, format uint32)) {
-	next := compile(t, root)
-	for i, commit := range []string{secondRelease, thirdRelease} {
-		t.Run(commit, func(t *testing.T) { test(t, compileRelease(t, commit), next, uint32(2+i)) })
-	}
+// upgrade kills any node that runs, and starts all with a build and --upgrade.
+func (s site) upgrade(b build) {
+	s.t.Helper()
+	s.killAll()
+	s.run(b, "local", "up", "--upgrade")
+	s.awaitWhole(s.dial(s.Token), lastFormat)
+}
+
+// upgrading returns the site, with --upgrade for each node that it starts.
+func (s site) upgrading() site {
+	s.Cluster = must(local.Open(s.Dir))
+	s.Upgrade = true
+	return s
 }
 
 // build is the path of a program.
 type build string
 
-func compile(t *testing.T, source string) build {
+// programs is a folder for the builds, each of which is made once.
+var (
+	programs string
+	built    sync.Map
+)
+
+func TestMain(m *testing.M) {
+	programs = must(os.MkdirTemp("", "recant-builds"))
+	defer os.RemoveAll(programs)
+	m.Run()
+}
+
+func compileOnce(t *testing.T, name string, source func() string) build {
 	if testing.Short() {
 		t.Skip("it builds whole programs")
 	}
-	program := filepath.Join(t.TempDir(), "recant")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-trimpath", "-o", program, "./cmd/recant")
-	cmd.Dir = source
-	if out, err := cmd.CombinedOutput(); err != nil {
+	program := filepath.Join(programs, name, "recant")
+	once, _ := built.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
+		cmd := exec.Command("go", "build", "-buildvcs=false", "-trimpath", "-o", program, "./cmd/recant")
+		cmd.Dir = source()
+		return cmd.CombinedOutput()
+	}))
+	if out, err := once.(func() ([]byte, error))(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return build(program)
 }
 
+func compile(t *testing.T) build {
+	return compileOnce(t, "this", func() string { return root })
+}
+
 func compileRelease(t *testing.T, commit string) build {
-	archive, err := exec.Command("git", "-C", root, "archive", "--format=zip", commit).Output()
-	if err != nil {
+	if err := exec.Command("git", "-C", root, "cat-file", "-e", commit).Run(); err != nil {
 		t.Skipf("it needs a git clone that has %s: %v", commit, err)
 	}
-	source := t.TempDir()
-	check(os.CopyFS(source, must(zip.NewReader(bytes.NewReader(archive), int64(len(archive))))))
-	return compile(t, source)
+	return compileOnce(t, commit, func() string {
+		archive, source := must(exec.Command("git", "-C", root, "archive", "--format=zip", commit).Output()), t.TempDir()
+		check(os.CopyFS(source, must(zip.NewReader(bytes.NewReader(archive), int64(len(archive))))))
+		return source
+	})
 }
 
 // site is a local cluster.
@@ -191,7 +220,9 @@ func check(err error) {
 // killAll ends every node at nearly one instant.
 func (s site) killAll() {
 	for _, n := range s.Nodes {
-		check(s.Signal(n.Name, syscall.SIGKILL))
+		if must(s.Running(n.Name)) {
+			check(s.Signal(n.Name, syscall.SIGKILL))
+		}
 	}
 	for _, n := range s.Nodes {
 		check(s.Kill(n.Name))

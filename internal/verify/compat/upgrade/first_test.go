@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/google/go-cmp/cmp"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/slow"
@@ -53,8 +52,7 @@ func (s site) awaitReadiness(name, text string) {
 
 func TestFromTheFirstRelease(t *testing.T) {
 	slow.Test(t)
-	this, first := compile(t, root), compileRelease(t, firstRelease)
-	t.Run("one node alone harms nothing", func(t *testing.T) { oneNodeAlone(up(t, first), first, this) })
+	this, first := compile(t), compileRelease(t, firstRelease)
 	t.Run("all nodes", func(t *testing.T) {
 		for attempt := 1; !allNodes(up(t, first), first, this) && !t.Failed(); attempt++ {
 			if attempt == 5 {
@@ -64,56 +62,6 @@ func TestFromTheFirstRelease(t *testing.T) {
 		}
 	})
 	t.Run("an edited provider", func(t *testing.T) { editedProvider(up(t, first), first, this) })
-	t.Run("an export under way", func(t *testing.T) { exportUnderWay(up(t, first), first, this) })
-	t.Run("without a node", func(t *testing.T) { withoutANode(up(t, first), first, this) })
-}
-
-func oneNodeAlone(s site, first, this build) {
-	c := s.dial(s.Token)
-	stop := countUp(s.t, c)
-	check(s.Stop(s.t.Context(), "n2"))
-	before := s.files("n2")
-	check(s.restart("n2", this))
-	s.awaitReadiness("n2", "n1 still runs release 0.1.0; n3 still runs release 0.1.0")
-	s.run(first, "put", "meanwhile", "1")
-	check(s.Stop(s.t.Context(), "n2"))
-	if diff := cmp.Diff(before, s.files("n2")); diff != "" {
-		s.t.Errorf("the waiting node wrote:\n%s", diff)
-	}
-
-	check(s.restart("n2", first))
-	s.awaitReadiness("n2", `"ok"`)
-	check(s.Stop(s.t.Context(), "n1")) // so n2 must be taking part
-	s.run(first, "put", "afterwards", "1")
-	wantCounted(s.t, c, stop())
-}
-
-func withoutANode(s site, first, this build) {
-	s.run(first, "put", "old", "1")
-	check(s.Down(s.t.Context()))
-	check(s.restart("n1", this))
-	check(s.restart("n2", this))
-	s.awaitReadiness("n1", "n3 does not answer")
-
-	check(s.Stop(s.t.Context(), "n1"))
-	n1 := s.startWith(this, "n1", "--upgrade-without", "n3")
-	s.awaitReadiness("n2", `"ok"`)
-	s.run(this, "put", "new", "2")
-
-	// The absent node comes back on the old build, is left alone, and then follows.
-	check(s.restart("n3", first))
-	s.run(this, "put", "newer", "3")
-	check(s.restart("n3", this))
-	s.awaitWhole(s.dial(s.Token), 2)
-	n1()
-	for key, want := range map[string]string{"old": "1", "new": "2", "newer": "3"} {
-		if got := must(s.dial(s.Token).Get(s.t.Context(), key)).Value; string(got) != want {
-			s.t.Errorf("%s is %s", key, got)
-		}
-	}
-	if err := s.restart("n2", first); err == nil || !strings.Contains(err.Error(), "version 2") {
-		s.t.Errorf("the first release opened an upgraded folder: %v", err)
-	}
 }
 
 const targets = 30_000
@@ -205,8 +153,7 @@ func allNodes(s site, first, this build) (midway bool) {
 	s.killAll()
 	killed := client.VersionAt(time.Now())
 
-	s.run(this, "local", "up")
-	s.awaitWhole(c, 2)
+	s.upgrade(this)
 	if state := must(c.Rollback(ctx, plans["paused"])).State; state != pb.RollbackState_ROLLBACK_STATE_PAUSED {
 		t.Errorf("the paused rollback is %v", state)
 	}

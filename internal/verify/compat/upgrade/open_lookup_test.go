@@ -12,7 +12,7 @@ import (
 // Release 0.3.0 stores the lookups "below X" and "from X" as one that has no bound.
 func TestARollbackPassesAStoredLookupWithNoBound(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, thirdRelease), compile(t, root)
+	last, next := compileRelease(t, thirdRelease), compile(t)
 	s := up(t, last)
 	c := s.dial(s.Token)
 	bad := must(c.Put(t.Context(), client.Write{Key: "policy/1", Value: []byte(`{"premium":5}`), Run: "bad"}))
@@ -25,10 +25,7 @@ func TestARollbackPassesAStoredLookupWithNoBound(t *testing.T) {
 	if len(stored) != 1 || len(stored[0].From)+len(stored[0].To) > 0 {
 		t.Fatalf("the release stored %v", stored)
 	}
-	for _, n := range s.Nodes {
-		check(s.restart(n.Name, next))
-		s.awaitWhole(c, 3)
-	}
+	s.upgrade(next)
 	const completeWithConflicts = "exit status 3"
 	if _, err := s.try(next, "rollback", "start", "--run", "bad"); err == nil || !strings.Contains(err.Error(), completeWithConflicts) {
 		t.Fatalf("the rollback gave %v", err)

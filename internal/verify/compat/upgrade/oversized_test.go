@@ -22,7 +22,7 @@ func undo(t *testing.T, c *client.Client, req *pb.CreateRollbackRequest) *pb.Rol
 func TestOversizedHistoryIsReadTracedAndBackedUp(t *testing.T) {
 	slow.Test(t)
 	const invoices = 85
-	last, next := compileRelease(t, thirdRelease), build(capped.Program(t, string(compile(t, root))))
+	last, next := compileRelease(t, thirdRelease), build(capped.Program(t, string(compile(t))))
 	s := up(t, last, "--node-arg", capped.CacheFlag)
 	c := s.dial(s.Token)
 	claim := must(c.Put(t.Context(), client.Write{Key: "policy/1", Value: []byte(`{"number":999}`), Run: "claims"}))
@@ -45,9 +45,9 @@ func TestOversizedHistoryIsReadTracedAndBackedUp(t *testing.T) {
 
 	s.killAll()
 	for _, n := range s.Nodes {
-		check(s.restart(n.Name, next))
+		check(s.upgrading().restart(n.Name, next))
 	}
-	for _, format := range []uint32{3, newestFormat} {
+	for _, format := range []uint32{lastFormat, newestFormat} {
 		if format == newestFormat {
 			s.run(next, "cluster", "finalize")
 		}

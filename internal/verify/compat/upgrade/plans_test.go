@@ -11,9 +11,9 @@ import (
 )
 
 // A repair for run b scans a value of run a back in. The release's trail makes no jump there, so its before is run b's bad value.
-func TestAStartedPlanOfTheLastReleaseIsTracedAgain(t *testing.T) {
+func TestAPlanOfTheThirdReleaseIsTracedAgain(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, thirdRelease), compile(t, root)
+	last, next := compileRelease(t, thirdRelease), compile(t)
 	s := up(t, last)
 	c, ctx := s.dial(s.Token), t.Context()
 	put := func(w client.Write, value string) client.Version {
@@ -41,11 +41,7 @@ func TestAStartedPlanOfTheLastReleaseIsTracedAgain(t *testing.T) {
 		return nil
 	}
 	early, late := plan(), plan()
-	s.killAll()
-	for _, n := range s.Nodes {
-		check(s.restart(n.Name, next))
-	}
-	s.awaitWhole(c, 3)
+	s.upgrade(next)
 	start(early)
 	s.run(next, "cluster", "finalize")
 	s.awaitWhole(c, newestFormat)

@@ -11,7 +11,7 @@ import (
 
 func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, thirdRelease), compile(t, root)
+	last, next := compileRelease(t, thirdRelease), compile(t)
 	s := up(t, last)
 	c, ctx := s.dial(s.Token), t.Context()
 	heads, id := map[string]client.Ref{}, ""
@@ -62,14 +62,7 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 	if len(reviewed.Conflicts) > 0 {
 		t.Fatalf("the release lists %v", reviewed.Conflicts)
 	}
-	restartAll := func(format uint32) {
-		s.killAll()
-		for _, n := range s.Nodes {
-			check(s.restart(n.Name, next))
-		}
-		s.awaitWhole(c, format)
-	}
-	restartAll(3)
+	s.upgrade(next)
 	s.run(next, "cluster", "finalize")
 
 	hidden := []string{"bill", "copy", "draft", "invoice", "lookup/1", "member", "pair/1", "pair/2", "payment", "read", "scan/1"}
@@ -95,7 +88,9 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 		t.Errorf("a restore by the old review got %v", err)
 	}
 	keepAll(reviewed.AsOf) // that review showed none of them
-	restartAll(newestFormat)
+	s.killAll()
+	s.run(next, "local", "up")
+	s.awaitWhole(c, newestFormat)
 	want(hidden)
 	keepAll(0)
 	want(nil)

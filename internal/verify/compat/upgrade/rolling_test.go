@@ -15,17 +15,14 @@ import (
 
 func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	slow.Test(t)
-	fromEachRollingRelease(t, rollForwardAndBack)
-}
-
-func rollForwardAndBack(t *testing.T, last, next build, format uint32) {
+	last, next := compileRelease(t, lastRelease), compile(t)
 	s := up(t, last)
 	c := s.dial(s.Token)
 	stop := countUp(t, c)
 	roll := func(b build, names ...string) {
 		for _, name := range names {
 			check(s.restart(name, b))
-			s.awaitWhole(c, format)
+			s.awaitWhole(c, lastFormat)
 		}
 	}
 
@@ -73,7 +70,7 @@ func rollForwardAndBack(t *testing.T, last, next build, format uint32) {
 
 	wantCounted(t, c, stop())
 	for _, n := range must(c.Service().Status(t.Context(), &pb.StatusRequest{})).Nodes {
-		if n.Release == "" || n.OldestFormat != 2 || n.NewestFormat != newestFormat {
+		if n.Release == "" || n.OldestFormat != lastFormat || n.NewestFormat != newestFormat {
 			t.Errorf("the status has %v", n)
 		}
 	}

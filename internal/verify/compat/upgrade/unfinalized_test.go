@@ -15,7 +15,7 @@ import (
 // A finalize needs every node, so without this there would be no way on.
 func TestAVouchBeforeTheFinalizeEndsTheUpgrade(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, secondRelease), compile(t, root)
+	last, next := compileRelease(t, lastRelease), compile(t)
 	s := up(t, last)
 	s.run(last, "put", "before", "1")
 	s.run(last, "cluster", "status", "--wait-whole", "1m")
@@ -37,10 +37,10 @@ func TestAVouchBeforeTheFinalizeEndsTheUpgrade(t *testing.T) {
 	}
 }
 
-// Release 0.3.0 does not compare the builds, and would trace the loss differently from the upgraded node.
+// The last release might trace the loss differently from the upgraded node.
 func TestAnEarlierReleaseCannotLeadAnUpgradedNodeIntoALoss(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, thirdRelease), compile(t, root)
+	last, next := compileRelease(t, lastRelease), compile(t)
 	s := up(t, last)
 	s.run(last, "put", "before", "1")
 	s.run(last, "cluster", "status", "--wait-whole", "1m")

@@ -30,9 +30,9 @@ func (s site) loseTwo(b build) (oldFolder string) {
 }
 
 // The folders have stand-ins' identities, skipped terms and a branch of the layout.
-func TestFoldersThatTheLastReleaseVouchedForGoOn(t *testing.T) {
+func TestFoldersThatTheSecondReleaseVouchedForGoOn(t *testing.T) {
 	slow.Test(t)
-	last, next := compileRelease(t, secondRelease), compile(t, root)
+	last, next := compileRelease(t, secondRelease), compile(t)
 	s := up(t, last)
 	c := s.dial(s.Token)
 	s.run(last, "put", "before", "1")
@@ -48,10 +48,7 @@ func TestFoldersThatTheLastReleaseVouchedForGoOn(t *testing.T) {
 		layout, _ := os.ReadFile(filepath.Join(s.Dir, "n1", "layout"))
 		return strings.Contains(string(layout), `"branches"`)
 	})
-	for _, n := range s.Nodes {
-		check(s.restart(n.Name, next))
-		s.awaitWhole(c, 2)
-	}
+	s.upgrade(next)
 
 	folder := filepath.Join(s.Dir, "n3")
 	check(s.Stop(t.Context(), "n3"))

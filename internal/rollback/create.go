@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/apijson"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/system"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -144,7 +145,7 @@ func (s *Rollbacks) create(ctx context.Context, by records.Author, rec record.Re
 			return nil, err
 		}
 	}
-	rec.CountsDeleted, rec.Adoptable = true, dryRun
+	rec.CountsDeleted, rec.Adoptable = true, dryRun && !table.AsBeforeFormat4
 	if !s.linker.Needed(ctx, &rec) {
 		rec.Units = nil
 	}

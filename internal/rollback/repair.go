@@ -77,7 +77,7 @@ func unsettleTraces(ctx context.Context, shards *repair.Shards, ids []string) er
 }
 
 func passesOf(id string) []*pb.Pass {
-	return []*pb.Pass{{Id: id}, {Id: id, Repairs: true}, {Id: id, Dry: true}}
+	return []*pb.Pass{{Id: id}, {Id: id, Repairs: true}, {Id: id, Dry: true}, {Id: id, Dry: true, Again: true}}
 }
 
 func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Record) error {

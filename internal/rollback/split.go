@@ -79,8 +79,10 @@ func (s *Splitter) Split(row store.Row) error {
 	case under(table.SkipRows(id)):
 		return s.splitSkips(id, row)
 	}
-	newest := &pb.Pass{Id: id, Repairs: true}
-	p := &pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true})), Repairs: under(table.TraceRows(newest)) || under(table.IndexRows(newest))}
+	p := &pb.Pass{Id: id, Dry: under(table.PassRows(&pb.Pass{Id: id, Dry: true})), Repairs: true, Again: true}
+	if !under(table.TraceRows(p)) && !under(table.IndexRows(p)) {
+		p.Repairs, p.Again = false, false
+	}
 	switch {
 	case under(table.OldIndexRows(p)), row.Key == table.OldFiledRow(p):
 		return nil

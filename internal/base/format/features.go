@@ -14,6 +14,9 @@ const (
 
 	// Rollbacks and conflicts.
 
+	// RetracedPlans is a second trace of each plan that was made before format 4.
+	RetracedPlans Feature = 5
+
 	// The store.
 
 	// DerivedChecks has verify ask each replica to compare its derived files with its history.

@@ -225,9 +225,13 @@ func (s *Resolver) startResolution(ctx context.Context, by records.Author, j res
 
 // momentOf checks that a job may start, and returns the moment whose conflicts it resolves.
 func (s *Resolver) momentOf(ctx context.Context, by records.Author, j resolution) (hlc.Timestamp, error) {
-	rec, _, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf, j.action)
+	rec, pass, err := s.rollbacks.LoadReviewed(ctx, j.Rollback, j.asOf, j.action)
 	if err != nil {
 		return 0, err
+	}
+	// Only a job that has begun keeps to those rules. A list as of that moment now goes by the present ones, so this may have been reviewed by either.
+	if pass.GetRepairs() != s.rollbacks.Traced(rec).GetRepairs() {
+		return 0, record.ErrEarlierRules(rec.ID, j.asOf)
 	}
 	// A cancel is recorded before the groups have heard of it. This stops them.
 	stopped, err := s.decider.SumTallies(ctx, rec)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -17,6 +18,7 @@ import (
 func (s *Store) Traced(rec *Record) *pb.Pass {
 	p := rec.Pass()
 	p.Repairs = !table.AsBeforeFormat4
+	p.Again = p.Repairs && p.Dry && !rec.Adoptable && s.rt.Layout().Has(format.RetracedPlans)
 	return p
 }
 
@@ -72,6 +74,11 @@ func (s *Store) handleRulesSince(ctx context.Context, r *replica.Replica, p *pb.
 	return &pb.Stamp{Stamp: uint64(since)}, err
 }
 
+// ErrEarlierRules refuses a review from before an upgrade that has traced its rollback again.
+func ErrEarlierRules(id string, asOf hlc.Timestamp) error {
+	return recantpb.Invalidf("at %s, rollback %s was still judged by an earlier release's rules; review its conflicts again, and give that list's as_of", asOf, id)
+}
+
 // LoadReviewed is LoadEnded for a job, which must take only what a review as of its moment showed. It also returns the pass that shows that.
 func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp, action recantpb.ResolveAction) (*Record, *pb.Pass, error) {
 	rec, err := s.LoadEnded(ctx, id, asOf)
@@ -80,7 +87,7 @@ func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp,
 	}
 	since, err := s.RulesSince(ctx, rec.Pass())
 	if asOf != 0 && asOf < since {
-		err = recantpb.Invalidf("at %s, rollback %s was still judged by the rules of release 0.1.0; review its conflicts again, and give that list's as_of", asOf, id)
+		err = ErrEarlierRules(id, asOf)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -88,7 +95,7 @@ func (s *Store) LoadReviewed(ctx context.Context, id string, asOf hlc.Timestamp,
 	p := s.Traced(rec)
 	if since, err = s.RulesSince(ctx, p); asOf != 0 && asOf < since {
 		if p.Repairs = false; action == recantpb.ResolveAction_RESOLVE_ACTION_RESTORE { // it could bring back a tainted value
-			err = recantpb.Invalidf("at %s, rollback %s was still judged by the rules from before format 4; review its conflicts again, and give that list's as_of", asOf, id)
+			err = ErrEarlierRules(id, asOf)
 		}
 	}
 	return rec, p, err

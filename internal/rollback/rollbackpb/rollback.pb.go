@@ -7,12 +7,14 @@
 package rollbackpb
 
 import (
-	recantpb "github.com/harbor-mutual/recant/recantpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	recantpb "github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -93,7 +95,9 @@ type Pass struct {
 	// For a read, since format 3: some group had no room to save, so each must show that it has reached the read's moment.
 	Unsaved bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// Since format 4: the trace follows what the rollback's own resolves read. A real pass has other rows for that trace.
-	Repairs       bool `protobuf:"varint,4,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	Repairs bool `protobuf:"varint,4,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	// Since format 5, for a plan that was made before format 4: its trace is made again, in other rows.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +156,13 @@ func (x *Pass) GetUnsaved() bool {
 func (x *Pass) GetRepairs() bool {
 	if x != nil {
 		return x.Repairs
+	}
+	return false
+}
+
+func (x *Pass) GetAgain() bool {
+	if x != nil {
+		return x.Again
 	}
 	return false
 }
@@ -2820,12 +2831,13 @@ var File_internal_rollback_rollbackpb_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\n" +
-	"+internal/rollback/rollbackpb/rollback.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\"\\\n" +
+	"+internal/rollback/rollbackpb/rollback.proto\x12\x0frecant.rollback\x1a\x15recantpb/recant.proto\"r\n" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03dry\x18\x02 \x01(\bR\x03dry\x12\x18\n" +
 	"\aunsaved\x18\x03 \x01(\bR\aunsaved\x12\x18\n" +
-	"\arepairs\x18\x04 \x01(\bR\arepairs\"v\n" +
+	"\arepairs\x18\x04 \x01(\bR\arepairs\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"v\n" +
 	"\aTargets\x12+\n" +
 	"\x06select\x18\x01 \x01(\v2\x13.recant.v1.SelectorR\x06select\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12,\n" +

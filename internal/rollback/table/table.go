@@ -42,7 +42,7 @@ func TargetRows(p *pb.Pass) string { return PassRows(p) + "v" }
 
 // TraceRows begins the rows of the trace's driver, in the group of the rollback's record.
 func TraceRows(p *pb.Pass) string {
-	if FollowsRepairs(p) {
+	if hasSecondRows(p) {
 		return PassRows(p) + "Y"
 	}
 	return PassRows(p) + "y"
@@ -50,11 +50,14 @@ func TraceRows(p *pb.Pass) string {
 
 // IndexRows begins the rows of a group's part of the trace, which are its conflict index.
 func IndexRows(p *pb.Pass) string {
-	if FollowsRepairs(p) {
+	if hasSecondRows(p) {
 		return PassRows(p) + "I"
 	}
 	return PassRows(p) + "i"
 }
+
+// hasSecondRows reports whether a trace lies beside any that was made by the rules before format 4.
+func hasSecondRows(p *pb.Pass) bool { return FollowsRepairs(p) || p.GetDry() && p.GetAgain() }
 
 // AsBeforeFormat4 is set only by tests, and while no node runs. Nodes then leave the rows that releases up to 0.3.0 left.
 var AsBeforeFormat4 bool

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -46,7 +45,9 @@ func TestAPlanOfTheThirdReleaseIsTracedAgain(t *testing.T) {
 	s.run(next, "cluster", "finalize")
 	s.awaitWhole(c, newestFormat)
 
-	knownbug.Shows(t, "old-plan-shows-wrong-before", checkBefore(late))
+	if err := checkBefore(late); err != nil {
+		t.Errorf("for an old plan, %v", err)
+	}
 	for name, id := range map[string]string{
 		"an old plan, started before the finalize": early, "an old plan, started after it": start(late), "a new plan": plan(), "a new plan, started": start(plan()),
 	} {

@@ -79,19 +79,20 @@ func TestRepairsThatHidBadValuesComeToLight(t *testing.T) {
 			t.Fatalf("the open conflicts are %v, and should be %q", got, keys)
 		}
 	}
-	keepAll := func(asOf uint64) {
-		job := must(c.CreateResolution(ctx, &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_KEEP, AsOf: asOf}))
+	keepAll := func() {
+		job := must(c.CreateResolution(ctx, &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_KEEP}))
 		must(c.WaitResolution(ctx, id, job.Id, nil))
 	}
 	want(hidden)
-	if _, err := c.CreateResolution(ctx, &pb.CreateResolutionRequest{Id: id, Action: pb.ResolveAction_RESOLVE_ACTION_RESTORE, AsOf: reviewed.AsOf}); client.CodeOf(err) != client.CodeInvalid {
-		t.Errorf("a restore by the old review got %v", err)
+	for _, action := range []pb.ResolveAction{pb.ResolveAction_RESOLVE_ACTION_RESTORE, keep} { // that review showed none of them
+		if _, err := c.CreateResolution(ctx, &pb.CreateResolutionRequest{Id: id, Action: action, AsOf: reviewed.AsOf}); client.CodeOf(err) != client.CodeInvalid {
+			t.Errorf("%v by the old review got %v", action, err)
+		}
 	}
-	keepAll(reviewed.AsOf) // that review showed none of them
 	s.killAll()
 	s.run(next, "local", "up")
 	s.awaitWhole(c, newestFormat)
 	want(hidden)
-	keepAll(0)
+	keepAll()
 	want(nil)
 }

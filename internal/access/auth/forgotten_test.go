@@ -7,7 +7,7 @@ import (
 
 func TestAProvidersRevokedTokenStaysVoidIfKeysAreRetiredWhileTheClocksAreAhead(t *testing.T) {
 	now := time.Now()
-	p := &Policy{Provider: &Provider{SubjectPrefix: DefaultSubjectPrefix}, RevokedSubjects: map[string]time.Time{"oidc:ann": now}}
+	p := &Policy{Provider: &Provider{SubjectPrefix: DefaultSubjectPrefix}, ProviderOrigin: byAdmin, RevokedSubjects: map[string]time.Time{"oidc:ann": now}}
 	p.Rotate(now.Add(time.Second))
 	if err := p.Retire(now.Add(48 * time.Hour)); err != nil {
 		t.Fatal(err)
@@ -69,38 +69,4 @@ func TestANewSubjectClaimEndsWhatTheUsersHandedOut(t *testing.T) {
 	edit(t, s, func(p *Policy) { p.Recall(anyProvider, nil, first) })
 	wantCode(t, s, "a user's", theirs, unauthenticated)
 	wantCode(t, s, "an operator's", own, accepted)
-}
-
-func TestOnlyEditsThatLoseNoOperatorContinueAProviderOfFormat1(t *testing.T) {
-	old := &Provider{Rules: []Rule{{Claim: "groups", Value: "ops", Roles: []Role{Operator}}}}
-	prefixed, narrowed := &Provider{SubjectPrefix: "sso:", Rules: old.Rules}, &Provider{}
-	for name, c := range map[string]struct {
-		edits     []*Provider
-		continues bool
-	}{
-		"edited twice":          {[]*Provider{prefixed, prefixed}, true},
-		"narrowed and put back": {[]*Provider{prefixed, narrowed, prefixed}, false},
-		"removed and set again": {[]*Provider{nil, prefixed}, false},
-	} {
-		p := &Policy{Provider: old}
-		for _, provider := range c.edits {
-			p.SetProvider(provider, &Claims{Subject: "sam"})
-		}
-		if got := p.continuesUntracedProvider(); got != c.continues {
-			t.Errorf("%s: got %v", name, got)
-		}
-	}
-}
-
-func TestAProviderOfFormat1IsRememberedOnceItIsGone(t *testing.T) {
-	old := &Provider{Rules: []Rule{{Claim: "groups", Value: "ops", Roles: []Role{Operator}}}}
-	for _, first := range []*Provider{old, nil} {
-		p := &Policy{Provider: first}
-		for step, provider := range []*Provider{nil, old, {}, nil} {
-			p.SetProvider(provider, &Claims{Subject: "sam"})
-			if got, want := p.hadUntracedProvider(), first != nil; got != want {
-				t.Errorf("after edit %d: got %v, want %v", step, got, want)
-			}
-		}
-	}
 }

@@ -68,7 +68,7 @@ func (p *Policy) Recall(from Issuer, keep []string, caller *Claims) {
 	keys := &p.Signing
 	keys.Recalled++
 	r := Recall{Issuer: from, Kept: keep, Number: keys.Recalled, Generation: keys.Generation}
-	if caller.provider != nil && p.ProviderOrigin.ID != "" { // whoever set it last, its tokens may go back to an earlier setter
+	if caller.provider != nil { // whoever set it last, its tokens may go back to an earlier setter
 		r.Kept = append(slices.Clip(keep), p.ProviderOrigin.ID)
 	} else if r.ends(caller.ID, caller.lineage.IssuedBy) {
 		r.Kept = append(slices.Clip(keep), caller.ID)
@@ -107,7 +107,7 @@ func (p *Policy) lineageFrom(c *Claims) Lineage {
 func (p *Policy) handedOutBy(c *Claims) []Issuer {
 	issuers, own := slices.Clone(c.lineage.IssuedBy), Issuer{Subject: c.Subject, Token: c.ID}
 	if c.provider != nil {
-		issuers = append(slices.Clone(p.ProviderOrigin.SetBy), Issuer{Token: cmp.Or(p.ProviderOrigin.ID, UntracedProviderID)})
+		issuers = append(slices.Clone(p.ProviderOrigin.SetBy), Issuer{Token: p.ProviderOrigin.ID})
 	} else if c.ID != "" {
 		own.IssuedS = c.issued.Unix()
 	}
@@ -115,7 +115,7 @@ func (p *Policy) handedOutBy(c *Claims) []Issuer {
 }
 
 // shortened leaves one Issuer for each subject among the distant ones. A recall can then end more, but never less.
-// The first is left alone, as it may be from format 1, whose records do not say when a token was issued.
+// The first is left alone, as it shows whether the rest can be traced.
 func shortened(issuers []Issuer) []Issuer {
 	distant := len(issuers) - namedIssuers
 	for at := distant - 1; at > 0; at-- {
@@ -132,33 +132,10 @@ func shortened(issuers []Issuer) []Issuer {
 type ProviderOrigin struct {
 	ID    string   `json:"id"`
 	SetBy []Issuer `json:"set_by"`
-	// FromUntraced is set if they were edited from settings of format 1, and still have all of those operators.
+	// FromUntraced may have been set by releases up to 0.4.0, and no longer means anything.
 	FromUntraced bool `json:"from_untraced,omitzero"`
 	// RevokedWith is the subject whose revocation has ended them.
 	RevokedWith string `json:"revoked_with,omitempty"`
-}
-
-// UntracedProviderID stands for the last settings of format 1, whose maker only history knows.
-const UntracedProviderID = "format-1"
-
-// HasUntracedProvider reports whether settings of format 1 are in force.
-func (p *Policy) HasUntracedProvider() bool { return p.Provider != nil && p.ProviderOrigin.ID == "" }
-
-// continuesUntracedProvider reports whether keeping the settings in force keeps those of format 1.
-func (p *Policy) continuesUntracedProvider() bool {
-	return p.HasUntracedProvider() || p.ProviderOrigin.FromUntraced
-}
-
-func (p *Policy) hadUntracedProvider() bool {
-	return p.ReplacedUntraced || p.continuesUntracedProvider()
-}
-
-// RecallUntracedProvider ends the settings of format 1 if they are in force, and what their users have handed out in format 2.
-func (p *Policy) RecallUntracedProvider(setBy string, keep []string, caller *Claims) {
-	if p.HasUntracedProvider() {
-		p.ProviderOrigin.RevokedWith = setBy
-	}
-	p.Recall(IssuerOf(setBy, UntracedProviderID, time.Time{}), keep, caller)
 }
 
 // SetProvider replaces the provider's settings, or with nil removes them.
@@ -167,11 +144,10 @@ func (p *Policy) SetProvider(provider *Provider, caller *Claims) {
 	if provider != nil {
 		origin = ProviderOrigin{ID: rand.Text(), SetBy: p.handedOutBy(caller)}
 		if p.Provider != nil && provider.keepsOperatorsOf(p.Provider) { // so whoever keeps these settings keeps what those users have issued
-			origin.ID, origin.FromUntraced = cmp.Or(p.ProviderOrigin.ID, origin.ID), p.continuesUntracedProvider()
+			origin.ID = cmp.Or(p.ProviderOrigin.ID, origin.ID)
 		}
 	}
 	p.rememberNaming(provider)
-	p.ReplacedUntraced = p.hadUntracedProvider()
 	p.Provider, p.ProviderOrigin = provider, origin
 }
 

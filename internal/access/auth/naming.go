@@ -44,21 +44,10 @@ func (p *Policy) rememberNaming(next *Provider) {
 // anyProvider, in a recall, names all of the provider's settings that there have been.
 var anyProvider Issuer
 
-// ErrUntracedUsers refuses a new claim after settings of format 1. Their users' tokens name no issuer, so RecallUsers
-// misses them. Retiring the keys is not enough, as such a token may have issued another.
-var ErrUntracedUsers = recantpb.Invalidf("subject_claim cannot change, since a provider was set under release 0.1.0, and what its users handed out " +
-	"would outlast a revocation of their new names; make the claim read-only at the provider")
-
 // CheckNewClaim says whether a caller may give the provider's users names that have nothing to do with their earlier ones.
 func (p *Policy) CheckNewClaim(prefix string, caller *Claims) error {
-	if p.hadUntracedProvider() {
-		return ErrUntracedUsers
-	}
 	for _, old := range p.namings() {
-		if old.Prefix == "" {
-			return ErrUntracedUsers
-		}
-		if strings.HasPrefix(prefix, old.Prefix) || strings.HasPrefix(old.Prefix, prefix) {
+		if old.Prefix != "" && (strings.HasPrefix(prefix, old.Prefix) || strings.HasPrefix(old.Prefix, prefix)) {
 			return recantpb.Invalidf("under a new subject_claim, a user could get the name that another has in history; "+
 				"give a new subject_prefix too, which neither begins with %q nor is the beginning of that", old.Prefix)
 		}
@@ -142,6 +131,3 @@ func (p *Policy) Aliases(subject string) []string {
 	}
 	return aliases
 }
-
-// Aliases returns those of the adopted policy.
-func (s *Signer) Aliases(subject string) []string { return s.policy.Load().Aliases(subject) }

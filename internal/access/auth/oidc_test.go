@@ -18,6 +18,7 @@ var staff = said{"groups": []string{"staff"}}
 func trusting(t *testing.T, now func() time.Time) (*Signer, *authtest.Provider) {
 	s, idp := NewSigner(testKey(1), "c1", now), authtest.Start(t)
 	edit(t, s, func(p *Policy) {
+		p.ProviderOrigin = byAdmin
 		p.Provider = &Provider{Issuer: idp.Issuer, Audience: authtest.Audience, SubjectPrefix: "sso:", Rules: []Rule{
 			{Claim: "groups", Value: "rates", Roles: []Role{Writer}, Prefixes: []string{"rate/"}},
 			{Claim: "groups", Value: "staff", Roles: []Role{Reader}},

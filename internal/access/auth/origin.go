@@ -28,26 +28,20 @@ func (s *Signer) OriginOf(c *Claims) (Origin, error) {
 	return o, p.Refuses(c)
 }
 
-// OriginAt stands in for the token with which a subject acted at some time, when no more is on record.
-func (s *Signer) OriginAt(subject string, at time.Time) Origin {
-	o := Origin{Subject: subject, Issued: at}
-	if keys := s.policy.Load().Signing; at.After(keys.Began) {
-		o.Generation = keys.Generation
-	}
-	return o
-}
-
 // CheckJoinToken returns an error with the code "unauthenticated" once a join token, or its origin, has been revoked.
 func (s *Signer) CheckJoinToken(id string, o Origin) error {
 	p := s.policy.Load()
 	if _, revoked := p.RevokedTokens[id]; revoked {
 		return unauthenticatedf("the join token has been revoked")
 	}
+	if !p.traces(o.Lineage.IssuedBy) {
+		return ErrUntraced
+	}
 	maker := &Claims{ID: o.Token, Subject: o.Subject, issued: o.Issued, generation: o.Generation, name: o.Name}
 	if o.Provider != "" {
 		maker.provider = p.Provider
 	}
-	if o.Generation < p.Signing.Oldest || o.Provider != "" && (p.Provider == nil || p.Provider.Issuer != o.Provider) || p.Refuses(maker) != nil {
+	if o.Generation < p.Signing.Oldest || o.Provider != "" && (p.Provider == nil || p.Provider.Issuer != o.Provider) || p.refusesTraced(maker) != nil {
 		return unauthenticatedf("the join token was made with a token of %q that has since been revoked or retired; make a new one", o.Subject)
 	}
 	return p.recalled(id, o.Lineage)

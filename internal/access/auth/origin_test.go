@@ -40,9 +40,9 @@ func TestAJoinTokenEndsWithItsMaker(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		own, old, theirs := originOf(t, s, olga), s.OriginAt("olga", time.Now()), originOf(t, s, wantCode(t, s, "ann", idp.Token(staff), accepted))
+		own, theirs := originOf(t, s, olga), originOf(t, s, wantCode(t, s, "ann", idp.Token(staff), accepted))
 		edit(t, s, c.edit)
-		for origin, ends := range map[*Origin]bool{&own: c.ownEnds, &old: c.ownEnds, &theirs: c.theirsEnds} {
+		for origin, ends := range map[*Origin]bool{&own: c.ownEnds, &theirs: c.theirsEnds} {
 			if err := s.CheckJoinToken("j", *origin); (err != nil) != ends {
 				t.Errorf("after %s, one made by %+v gives %v", name, origin, err)
 			}
@@ -65,13 +65,6 @@ func TestAProvidersTokenIsRefusedOnlyByANodeThatCanJudgeIt(t *testing.T) {
 		return nil
 	}
 	wantCode(t, s, "an issuer that has just been set", next.Token(staff), accepted)
-}
-
-func TestWithoutAPrefixNoUserIsTheFirstAdmin(t *testing.T) {
-	s, idp := trusting(t, time.Now)
-	edit(t, s, func(p *Policy) { p.Provider.SubjectPrefix = "" })
-	wantCode(t, s, "ann", idp.Token(staff), accepted)
-	wantCode(t, s, "admin", idp.Token(said{"groups": "staff", "sub": "admin"}), unauthenticated)
 }
 
 // The token is the same, bit for bit, as one from before the revocation by a provider whose clock is ahead.

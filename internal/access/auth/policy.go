@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,7 +25,7 @@ type Policy struct {
 	Provider *Provider `json:"provider,omitzero"`
 	// ProviderOrigin changes with Provider.
 	ProviderOrigin ProviderOrigin `json:"provider_origin,omitzero"`
-	// ReplacedUntraced is set for good once settings of format 1 are replaced or removed, as their users' tokens live on.
+	// ReplacedUntraced may have been set by releases up to 0.4.0, and no longer means anything.
 	ReplacedUntraced bool `json:"replaced_untraced,omitzero"`
 	// FormerNamings are those of earlier settings but for the present one's, the latest last.
 	FormerNamings []Naming `json:"former_namings,omitempty"`
@@ -151,7 +152,9 @@ func (p *Policy) revokedUpTo(c *Claims) (upTo time.Time, revoked bool) {
 }
 
 // Refuses returns why the policy does not accept a token whose signature was good, or nil if it does.
-func (p *Policy) Refuses(c *Claims) error {
+func (p *Policy) Refuses(c *Claims) error { return cmp.Or(p.checkTraced(c), p.refusesTraced(c)) }
+
+func (p *Policy) refusesTraced(c *Claims) error {
 	_, listed := p.Signing.Keys[c.key]
 	_, revoked := p.RevokedTokens[c.ID]
 	upTo, subjectRevoked := p.revokedUpTo(c)
@@ -173,7 +176,7 @@ func (p *Policy) Refuses(c *Claims) error {
 		return errForeign
 	case revoked:
 		return unauthenticatedf("the token has been revoked")
-	// Only one that was issued while the prefix was being set gets here. Format 1 allowed such tokens, and those have no issuers.
+	// Only one that was issued while the prefix was being set gets here. The first token has no issuer, and keeps its subject.
 	case c.provider == nil && len(c.lineage.IssuedBy) > 0 && p.Provider.Owns(c.Subject):
 		return unauthenticatedf("subjects that begin with %q are now kept for the identity provider's users; ask an operator to revoke this token, and for one with another subject", p.Provider.SubjectPrefix)
 	case subjectRevoked && !c.issued.After(upTo):
@@ -237,9 +240,3 @@ func (s *Signer) Adopted() (hlc.Timestamp, []byte) {
 
 // Keepers returns those of the adopted policy. They must not be changed.
 func (s *Signer) Keepers() Keepers { return s.policy.Load().Signing.Keepers }
-
-// ContinuesUntracedProvider reports whether the adopted settings are of format 1, or edited from those with no operator lost.
-func (s *Signer) ContinuesUntracedProvider() bool { return s.policy.Load().continuesUntracedProvider() }
-
-// HadUntracedProvider reports whether settings of format 1 are in force, or have been since the upgrade or restore.
-func (s *Signer) HadUntracedProvider() bool { return s.policy.Load().hadUntracedProvider() }

@@ -118,10 +118,8 @@ func TestAPrefixStopsTheOwnTokensUnderIt(t *testing.T) {
 	_, admin := issue(nil, "admin")
 	covered, _ := issue(admin, "sso:billing")
 	other, _ := issue(admin, "billing")
-	untraced, _ := issue(nil, "sso:payroll")
 	wantCode(t, s, "before the prefix is set", covered, accepted)
 	edit(t, s, func(p *Policy) { p.SetProvider(&Provider{Issuer: "https://idp.example", SubjectPrefix: "sso:"}, admin) })
 	wantCode(t, s, "under the prefix", covered, unauthenticated)
 	wantCode(t, s, "outside it", other, accepted)
-	wantCode(t, s, "of format 1", untraced, accepted)
 }

@@ -67,15 +67,6 @@ func (p *Provider) Owns(subject string) bool {
 	return p != nil && p.SubjectPrefix != "" && strings.HasPrefix(subject, p.SubjectPrefix)
 }
 
-// Unprefixed reports whether a token is a provider's, and nothing in its subject tells it from the cluster's own.
-func (c *Claims) Unprefixed() bool { return c.provider != nil && c.provider.SubjectPrefix == "" }
-
-// HasUnprefixedProvider reports whether the adopted settings give their users no prefix.
-func (s *Signer) HasUnprefixedProvider() bool {
-	p := s.policy.Load().Provider
-	return p != nil && p.SubjectPrefix == ""
-}
-
 // CheckOwnSubject refuses a token of the cluster's own for a subject that a provider's user could have.
 func (s *Signer) CheckOwnSubject(subject string) error {
 	if p := s.policy.Load().Provider; p.Owns(subject) || strings.HasPrefix(subject, DefaultSubjectPrefix) {

@@ -18,7 +18,7 @@ type TokenRecord struct {
 	// With these, a repeat of a request that had an idempotency key gets the same token.
 	Issued     time.Time `json:"issued,omitzero"`
 	Generation uint32    `json:"generation,omitzero"`
-	// Lineage is empty in a record of format 1, and only there.
+	// Lineage is empty in a record of release 0.1.0, and only there.
 	Lineage `json:",inline"`
 }
 

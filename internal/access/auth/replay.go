@@ -55,7 +55,7 @@ type Giver struct {
 // recorded returns the tokens on record with which the order may have been given.
 func (g Giver) recorded() []*Claims {
 	return slices.DeleteFunc(slices.Clone(g.Tokens), func(c *Claims) bool {
-		return c.Subject != g.Subject || !c.Has(Operator) || c.issued.After(g.At) || c.Expires.Before(g.At) || g.Then.Refuses(c) != nil
+		return c.Subject != g.Subject || !c.Has(Operator) || c.issued.After(g.At) || c.Expires.Before(g.At) || g.Then.refusesTraced(c) != nil
 	})
 }
 

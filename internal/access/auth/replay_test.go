@@ -17,7 +17,7 @@ func policyWithProvider(t *testing.T) *Policy {
 }
 
 func olgasToken() *Claims {
-	return TokenRecord{Subject: "olga", Roles: []Role{Operator}, Issued: ordered.Add(-time.Hour), Expires: ordered.Add(time.Hour)}.Claims("O")
+	return TokenRecord{Subject: "olga", Roles: []Role{Operator}, Issued: ordered.Add(-time.Hour), Expires: ordered.Add(time.Hour), Lineage: Lineage{IssuedBy: byAdmin.SetBy}}.Claims("O")
 }
 
 func TestALostOrderIsTrustedOnlyIfNothingHasEndedItsGiver(t *testing.T) {

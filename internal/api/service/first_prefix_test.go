@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -81,23 +80,16 @@ func TestACorrectionResumesNobody(t *testing.T) {
 	wantRename(t, editable, corrected, `new-name of "oidc:ev"`, "oidc:eve", "oidc:ev", `sso:2 new-name of "oidc:eve"`)
 }
 
-// correctUntraced corrects the claim of settings from release 0.1.0, whose first signing key has been retired.
-func correctUntraced(t *testing.T, prefix string) error {
-	s := &Service{deps: Deps{Rollbacks: suspendedActors{}}}
-	policy := &auth.Policy{Provider: &auth.Provider{SubjectClaim: "preferred_username", SubjectPrefix: prefix}, Signing: auth.Signing{Generation: 1, Oldest: 1}}
-	return s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, policy, auth.Naming{Claim: "sub", Prefix: "sso:"})
-}
-
-func TestAClaimIsNotCorrectedWhileUntracedTokensMayBeGood(t *testing.T) {
-	// The lack of a prefix is enough, whatever else the policy shows.
-	wantRename(t, &auth.Provider{SubjectClaim: "preferred_username"}, &auth.Provider{SubjectPrefix: "sso:"}, "release 0.1.0")
+func TestAnEditableClaimOfTheFirstReleaseCanBeCorrected(t *testing.T) {
+	s, corrected := &Service{deps: Deps{Rollbacks: suspendedActors{}}}, &auth.Provider{SubjectPrefix: "sso:"}
 	for _, prefix := range []string{"", "oidc:"} {
-		if err := correctUntraced(t, prefix); err == nil || !strings.Contains(err.Error(), "release 0.1.0") {
+		policy := &auth.Policy{Provider: &auth.Provider{SubjectClaim: "preferred_username", SubjectPrefix: prefix}}
+		if err := s.checkNaming(t.Context(), Caller{claims: &auth.Claims{}}, policy, corrected.Naming()); err != nil {
 			t.Errorf("with the prefix %q, the change gave %v", prefix, err)
 		}
 	}
-}
-
-func TestAnEditableClaimOfTheFirstReleaseCanBeCorrected(t *testing.T) {
-	knownbug.Shows(t, "editable-subject-claim-is-accepted", correctUntraced(t, "oidc:"))
+	bare := &auth.Provider{SubjectClaim: "preferred_username"}
+	wantRename(t, bare, corrected, `new-name of "eve"`, "eve")
+	wantRename(t, bare, corrected, `new-name of "sso:eve"`, "sso:eve")
+	wantRename(t, bare, corrected, "", "eve", `sso:2 new-name of "eve"`)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -58,22 +57,7 @@ func (s *Service) CheckJoinToken(ctx context.Context, id string) error {
 		return err
 	}
 	if record.MadeWith == nil {
-		if record.MadeWith, err = s.writerOf(ctx, stored); err != nil {
-			return about("the join token's record", err)
-		}
+		return auth.ErrUntraced
 	}
 	return cmp.Or(s.deps.Signer.CheckJoinToken(id, *record.MadeWith), s.deps.Signer.CheckRemembered(hlc.Timestamp(stored.Version).Time(), record.Expires))
-}
-
-// writerOf asks history, as a record names its actor but not the delegate whose token wrote it.
-func (s *Service) writerOf(ctx context.Context, stored *recantpb.Record) (*auth.Origin, error) {
-	page, err := s.deps.Audits.Page(ctx, records.Author{}, &recantpb.AuditRequest{Keys: []string{stored.Key}, Limit: 1})
-	if err != nil {
-		return nil, err
-	}
-	subject := stored.Actor
-	for _, change := range page.Changes {
-		subject = cmp.Or(change.Via, subject)
-	}
-	return new(s.deps.Signer.OriginAt(subject, hlc.Timestamp(stored.Version).Time())), nil
 }

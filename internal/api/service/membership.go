@@ -167,6 +167,9 @@ func (s *Service) Finalize(ctx context.Context, c Caller, req *recantpb.Finalize
 		if err != nil {
 			return nil, err
 		}
+		if err := s.revokeUntraced(ctx, c); err != nil { // even if a recovery has raised the format
+			return nil, err
+		}
 		defer s.deps.Membership.AwaitSpread(ctx) // an earlier attempt's too
 		if uint32(format) <= status.Format {
 			return &recantpb.FinalizeResponse{Format: status.Format}, nil

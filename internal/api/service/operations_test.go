@@ -23,7 +23,7 @@ func TestATokenIsRecordedWithoutItsSecret(t *testing.T) {
 	w := b.Calls()[0].Req.(*pb.WriteRequest).Writes[0]
 	wantEqual(t, fmt.Sprintf("%s %s", w.Key, w.Value),
 		"_token/"+resp.Id+` {"subject":"job","roles":["writer","auditor"],"prefixes":["p/a"],"expires":"2027-01-16T08:00:00Z",`+
-			`"issued":"2027-01-15T08:00:00Z","issued_by":[{"subject":"ann","token":"`+claims.Lineage().IssuedBy[0].Token+`","issued_s":1800000000}]}`)
+			`"issued":"2027-01-15T08:00:00Z","issued_by":[{"subject":"rescue"},{"subject":"ann","token":"`+claims.Lineage().IssuedBy[1].Token+`","issued_s":1800000000}]}`)
 }
 
 func TestTokensThatAreNotIssued(t *testing.T) {

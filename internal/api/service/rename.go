@@ -55,19 +55,12 @@ func (s *Service) checkNewNamesAreSuspended(ctx context.Context, c Caller, oldPr
 		follows := func(next *recantpb.Suspension) bool {
 			return strings.HasPrefix(next.Actor, prefix) && strings.Contains(next.Reason, reason)
 		}
-		if strings.HasPrefix(old.Actor, oldPrefix) && !slices.ContainsFunc(list, follows) {
+		// With no prefix, any name may be a user's, but for the new ones.
+		isNew := strings.HasPrefix(old.Actor, prefix) && strings.HasPrefix(old.Reason, newNameReason)
+		if strings.HasPrefix(old.Actor, oldPrefix) && !isNew && !slices.ContainsFunc(list, follows) {
 			return recantpb.Invalidf("%q is suspended, and the new subject_claim would lift that; leave it so, and first suspend that user's new name too, with the reason '%s'",
 				old.Actor, reason)
 		}
-	}
-	return err
-}
-
-// checkNoUntracedProvider asks history, as the policy does not tell of settings that release 0.1.0 itself removed.
-func (s *Service) checkNoUntracedProvider(ctx context.Context) error {
-	providers, err := s.untracedProviders(ctx)
-	if len(providers) > 0 {
-		return auth.ErrUntracedUsers
 	}
 	return err
 }

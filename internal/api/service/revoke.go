@@ -34,16 +34,7 @@ func (s *Service) Revoke(ctx context.Context, c Caller, req *recantpb.RevokeRequ
 			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
 				"the revocation holds for the cluster's own tokens; if %q is a user's name from before subject_claim changed, revoke the new name too (%v)", req.Subject, doubt)
 		}
-		// Only a cluster that began in format 1 has untraced tokens. A restored one may have had its provider.
-		if err != nil || s.deps.Router.Layout().Format != 0 && !s.deps.Signer.HadUntracedProvider() {
-			return change, err
-		}
-		// This needs every shard, so it must not hold up the revocation itself.
-		if err := s.revokeUntraced(ctx, c, what, req.Reason); err != nil {
-			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN,
-				"the revocation holds, but tokens or a provider from before the upgrade from 0.1.0 may still be good; ask again, or rotate and retire the signing keys and set the provider again (%v)", err)
-		}
-		return change, nil
+		return change, err
 	})
 }
 

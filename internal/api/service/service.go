@@ -81,7 +81,6 @@ type Service struct {
 	metrics *metrics
 	shares  admit.Shares
 	owed    owed
-	issued  issuedSubjects
 }
 
 // New returns the service over d.
@@ -195,9 +194,6 @@ func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time
 	if len(r.anyOf) > 0 && !slices.ContainsFunc(r.anyOf, c.claims.Has) {
 		return forbiddenf("%s needs the role %s, and the token of %q has %s",
 			r.name, auth.JoinRoles(r.anyOf, " or "), c.claims.Subject, auth.JoinRoles(c.claims.Roles, ", "))
-	}
-	if err := s.checkNamesake(ctx, c, r); err != nil {
-		return err
 	}
 	if err := s.checkLaterHistory(ctx, c, r); err != nil || r.unordered {
 		return err

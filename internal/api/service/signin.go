@@ -52,7 +52,7 @@ func (s *Service) SetProvider(ctx context.Context, c Caller, req *recantpb.SetPr
 			err = s.checkPrefixIsFree(ctx, p, provider)
 		}
 		if err == nil && p.ChangesClaim(provider) {
-			err = s.checkNoUntracedProvider(ctx)
+			_, err = s.revokeUntracedIn(ctx, p) // a user may have issued them
 			p.NumberRecallsIn(s.deps.Router.Layout().LastRecovery().Epoch)
 			p.RecallUsers(c.claims)
 		}

@@ -43,7 +43,6 @@ func (s *Service) IssueToken(ctx context.Context, c Caller, req *recantpb.IssueT
 		if err != nil {
 			return nil, about("no token was issued, because it could not be recorded", err)
 		}
-		s.outwaitLooks()
 		if first != nil {
 			if token, claims, err = s.issueAgain(grant, first); err != nil {
 				return nil, err

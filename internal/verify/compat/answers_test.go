@@ -1,6 +1,8 @@
 package compat_test
 
 import (
+	"bytes"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"time"
@@ -171,11 +173,13 @@ func (s *site) wantIntact(n *notes) {
 }
 
 func (s *site) wantTokens(n *notes) {
+	// Only those of release 0.1.0 name no issuer.
+	untraced := !bytes.Contains(must(base64.RawURLEncoding.DecodeString(strings.Split(n.GoodToken, ".")[1])), []byte("issued_by"))
 	for _, conn := range s.conns {
 		req := &pb.GetRequest{Keys: []string{policy(0)}}
 		_, good := pb.NewRecantClient(conn).Get(s.as(n.GoodToken), req)
 		_, revoked := pb.NewRecantClient(conn).Get(s.as(n.RevokedToken), req)
-		if good != nil || pb.CodeOf(revoked) != pb.Code_CODE_UNAUTHENTICATED {
+		if (good != nil) != untraced || untraced && !strings.Contains(good.Error(), "0.1.0") || pb.CodeOf(revoked) != pb.Code_CODE_UNAUTHENTICATED {
 			s.t.Errorf("the good token gave %v, and the revoked one %v", good, revoked)
 		}
 	}

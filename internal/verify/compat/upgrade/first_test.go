@@ -61,7 +61,8 @@ func TestFromTheFirstRelease(t *testing.T) {
 			t.Log("the release was stopped too late, so a new cluster starts")
 		}
 	})
-	t.Run("an edited provider", func(t *testing.T) { editedProvider(up(t, first), first, this) })
+	t.Run("an edited provider", func(t *testing.T) { editedProvider(up(t, first), first, compileRelease(t, lastRelease), this) })
+	t.Run("a corrected provider", func(t *testing.T) { correctedProvider(up(t, first), first, this) })
 }
 
 const targets = 30_000
@@ -132,9 +133,7 @@ func allNodes(s site, first, this build) (midway bool) {
 	plans := map[string]string{"paused": spoil(s, c, first, "paused"), "running": spoil(s, c, first, "running")}
 	retraced, reviewed := bringBack(s, c), reviewBills(s, c)
 	afterwards := []func(){keepTwice(s, c), askLoosely(s, c)}
-	token := s.run(first, "token", "issue", "clerk", "--role", "reader")
-	revoke := handOut(s, first, this)
-	afterwards = append(afterwards, setProvider(s, first, this))
+	finalize := handOut(s, first, this)
 	key := s.run(first, "checkpoint", "key")
 	checkpoint, export, backups := filepath.Join(kept, "checkpoint.json"), filepath.Join(kept, "export.jsonl"), filepath.Join(kept, "backups")
 	check(os.WriteFile(checkpoint, []byte(s.run(first, "checkpoint", "create")), 0o600))
@@ -186,8 +185,7 @@ func allNodes(s site, first, this build) (midway bool) {
 		t.Errorf("an old rollback should be traced again, by this release's rules: %v", status)
 	}
 
-	revoke()
-	must(s.dial(token).Get(ctx, "paused/1"))
+	finalize()
 	s.run(this, "verify", checkpoint, "--signed-by", key)
 	s.run(this, "export", "check", export, "--signed-by", key)
 	s.run(this, "backup", "create", backups) // it builds on the old one

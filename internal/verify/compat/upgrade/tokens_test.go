@@ -3,8 +3,14 @@ package upgrade_test
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 type issued struct {
@@ -34,19 +40,49 @@ func (s site) wantGood(good bool, tokens ...issued) {
 	}
 }
 
-// handOut has operators issue tokens in the first release. The func that it returns revokes them after the upgrade.
-func handOut(s site, first, this build) (revoke func()) {
-	olga, pete, gone := s.issue(first, s.Token, "olga", "operator"), s.issue(first, s.Token, "pete", "operator"), s.issue(first, s.Token, "gone", "operator")
-	alias, kept, ofGone := s.issue(first, olga.Token, "alias", "operator"), s.issue(first, olga.Token, "kept", "reader"), s.issue(first, gone.Token, "job", "reader")
-	ofAlias, ofPete := s.issue(first, alias.Token, "job", "reader"), s.issue(first, pete.Token, "job", "reader")
-	s.run(first, "token", "revoke", "--subject", "gone")
+// handOut has operators issue tokens in the first release. The func that it returns checks them after the upgrade, and finalizes that.
+func handOut(s site, first, this build) (finalize func()) {
+	olga := s.issue(first, s.Token, "olga", "operator")
+	job, admin := s.issue(first, olga.Token, "job", "reader"), s.issue(first, olga.Token, "admin", "operator")
 	return func() {
-		later := s.issue(this, alias.Token, "later", "reader")
-		s.run(this, "token", "revoke", "--subject", "olga", "--keep", kept.ID)
-		s.wantGood(false, olga, alias, ofAlias, later)
-		s.wantGood(true, kept, pete, ofPete, ofGone)
-		s.run(this, "token", "revoke", "--id", pete.ID)
-		s.wantGood(false, pete, ofPete)
-		s.wantGood(true, kept, ofGone)
+		s.wantGood(false, olga, job)
+		fresh, ofAdmin := s.issue(this, s.Token, "olga", "operator"), s.issue(this, admin.Token, "later", "operator")
+		if _, err := s.try(this, "cluster", "finalize", "--token", ofAdmin.Token); err == nil || !strings.Contains(err.Error(), "yours is among those") {
+			s.t.Errorf("a finalize that would void its own token gave %v", err)
+		}
+		s.run(this, "cluster", "finalize", "--token", fresh.Token)
+		s.wantGood(false, admin, ofAdmin)
+		s.wantGood(true, fresh, issued{Token: s.Token})
 	}
+}
+
+// The last release finalized, and so no longer looked for the first one's tokens at a revocation.
+func TestWhatGoesBackToAnUntracedTokenIsRefused(t *testing.T) {
+	slow.Test(t)
+	first, last, this := compileRelease(t, firstRelease), compileRelease(t, lastRelease), compile(t)
+	s := up(t, first)
+	olga := s.issue(first, s.Token, "olga", "operator")
+	check(s.Down(t.Context()))
+	s.run(last, "local", "up")
+	s.run(last, "cluster", "finalize")
+	ofOlga, traced := s.issue(last, olga.Token, "job", "reader"), s.issue(last, s.Token, "job", "reader")
+	for _, name := range threeNodes {
+		check(s.restart(name, this))
+		s.awaitWhole(s.dial(s.Token), lastFormat)
+	}
+	s.wantGood(false, olga, ofOlga)
+	s.wantGood(true, traced)
+
+	// An operator who has lost the first token can still sign in.
+	check(s.Stop(t.Context(), "n1"))
+	s.startWith(this, "n1", "--rescue")
+	var rescue []byte
+	s.eventually("n1 has written a rescue token", func() bool {
+		rescue, _ = os.ReadFile(filepath.Join(s.Dir, "n1", "rescue.token"))
+		return len(rescue) > 0
+	})
+	s.awaitReadiness("n1", `"ok"`)
+	var rescued issued
+	check(json.Unmarshal([]byte(s.run(this, "token", "issue", "olga", "--role", "operator", "--json", "--addr", s.Nodes[0].HTTP, "--token", strings.TrimSpace(string(rescue)))), &rescued))
+	s.wantGood(true, rescued)
 }

@@ -34,6 +34,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [incarnations](incarnations.md) | Crash vectors, their model, contradicted replicas and a failed sync |
 | [recovery](recovery.md) | One plan for the whole cluster in place of vouches, and its model |
 | [upgrades](upgrades.md) | Formats, mixed builds, and ranges that can split |
+| [two-formats](two-formats.md) | Writing only two formats, `--upgrade`, and the tokens that could not be traced |
 | [reads-that-agree](reads-that-agree.md) | Making one call's records causally consistent, cheaply |
 | [failover](failover.md) | Replacing a killed, silent or slow leader, and returning without a stall |
 | [catching-up](catching-up.md) | Serving a follower from the log on disk |

@@ -217,3 +217,6 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [The storms did not count a damaged store as a lost disk](bugs/storm-misses-damaged-store.md).
 - [A backup could succeed with its manifest under the mount point](bugs/manifest-under-mount-point.md).
 - [The S3 library called hosts that nobody had named](bugs/s3-library-calls-unnamed-hosts.md).
+- [A restore in flight at a finalize brought back a bad value](bugs/restore-racing-finalize-hides-bad-value.md).
+- [A job and a list with one `as_of` went by different rules](bugs/job-and-list-disagree-on-old-as-of.md).
+- [An old repair's scan opens more keys than the manual said](bugs/old-scan-opens-whole-transaction.md).

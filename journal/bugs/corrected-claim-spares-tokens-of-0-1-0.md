@@ -6,4 +6,5 @@
 - **Fix:** The correction is refused if the policy or its history shows a provider of 0.1.0.
 - **Not built:** Asking for a retirement after the upgrade. By reading, it is not enough: such a token can issue a successor under the new key, whose lineage names no user. Nor can history always tell which tokens users issued, since with no prefix a user could take an operator's name.
 - **Cost:** Such a cluster keeps its claim, which is a known issue. A correction reads the policy's history, so it may need the archive.
-- **Test:** `service.TestAClaimIsNotCorrectedWhileUntracedTokensMayBeGood`. The look at history, for a provider that 0.1.0 removed, was checked only on real nodes.
+- **Later:** Those tokens [are refused](../two-formats.md#tokens), so the correction is allowed again.
+- **Test:** `TestFromTheFirstRelease` in internal/verify/compat/upgrade.

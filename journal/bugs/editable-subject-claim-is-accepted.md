@@ -12,6 +12,6 @@
   | What users handed out | It ends, as a revocation of the new name would miss it. So the caller's token must not go back to a user |
   | Suspensions | Each suspended old name [needs a suspended new one](correcting-steps-resume-suspended-job.md) |
 
-- **Left:** If a provider was set under 0.1.0, [the correction is refused](corrected-claim-spares-tokens-of-0-1-0.md), and the claim must be made read-only at the provider. The cluster cannot know who may edit a provider's own claims.
 - **Cost:** A provider whose administrators assign `preferred_username` must copy it to another claim. After a correction, each user is a new actor with idempotency keys of their own, and suspending the old name stops nobody. No format changes: release 0.2.0 stored the same.
-- **Test:** `TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`, `TestAnEditableSubjectClaimCanBeCorrected` and `TestACorrectedClaimLetsNoRevokedUserIn`, in internal/api/service. `TestAnEditableClaimOfTheFirstReleaseCanBeCorrected` is expected to fail.
+- **Later:** At first [the correction was refused](corrected-claim-spares-tokens-of-0-1-0.md) if a provider had been set under 0.1.0. What its users handed out [is now refused anyway](../two-formats.md#tokens), so any cluster can correct its claim. The cluster still cannot know who may edit a provider's own claims.
+- **Test:** `TestAFirstSubjectClaimMustNotBeOneThatUsersEdit`, `TestAnEditableSubjectClaimCanBeCorrected`, `TestACorrectedClaimLetsNoRevokedUserIn` and `TestAnEditableClaimOfTheFirstReleaseCanBeCorrected`, in internal/api/service. `TestFromTheFirstRelease` corrects one on real nodes.

@@ -5,5 +5,5 @@
 - **Cause:** That release's trail makes no jump at a scan or a lookup. The finalize has started rollbacks traced again, but not plans, and a started plan went on from its plan's spans.
 - **Fix:** A plan's record says whether it was made in format 4. In that format, any other is traced again from history once it is started.
 - **Cost:** That trace takes as long as the plan's did, and needs the archive if the targets are there. The record has one more field.
-- **Still open:** Until it is started, such a plan shows the old `before`. Nothing can be resolved from a plan, and a new one is right. Tracing plans again needs a second set of rows for them, which splits and repairs must know of. That has not been tried.
-- **Test:** `TestAStartedPlanOfTheLastReleaseIsTracedAgain` in internal/verify/compat/upgrade. Its check of the plan itself is expected to fail.
+- **Second fix:** Until it was started, such a plan still showed the old `before`. In format 5 it is traced again, in rows of its own (`Pass.again`), which splits and repairs know of. Release 0.4.0 could not divide those rows, so this waits for the finalize.
+- **Test:** `TestAPlanOfTheThirdReleaseIsTracedAgain` in internal/verify/compat/upgrade.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"math"
-	"runtime/debug"
 
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -30,14 +29,6 @@ func (r Formats) String() string {
 
 // Supported are the formats in which this build can take part.
 var Supported = Formats{Oldest: format.Previous, Newest: format.Newest}
-
-// Release names this build. Go stamps a build with its tag, or else with its commit's date and hash.
-func Release() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
 
 // CheckReadable returns an error unless this build can read what was stored in a format.
 func CheckReadable(what string, f Format) error {

@@ -87,9 +87,6 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 	}
 	asker := fmt.Appendf(nil, "%q %q %s", subject, prefixes, query)
 	p, digest, err := n.resume(req.Cursor, sha256.Sum256(fmt.Appendf(asker, " %v", form.Form)))
-	if err != nil && form.Form == (Form{}) { // a cursor of release 0.1.0 names no form
-		p, digest, err = n.resume(req.Cursor, sha256.Sum256(asker))
-	}
 	if err != nil {
 		return nil, err
 	}

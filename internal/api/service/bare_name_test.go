@@ -14,6 +14,12 @@ import (
 )
 
 func TestRevokingABareOldNameEndsAllOrNothing(t *testing.T) {
+	for _, oldPrefix := range []string{"oidc:", ""} {
+		revokeBareNames(t, oldPrefix)
+	}
+}
+
+func revokeBareNames(t *testing.T, oldPrefix string) {
 	r := &renaming{t: t}
 	var issued []*pb.Change
 	var outage error
@@ -35,7 +41,7 @@ func TestRevokingABareOldNameEndsAllOrNothing(t *testing.T) {
 		}
 		return nil, nil
 	})
-	r.name("oidc:", "preferred_username")
+	r.name(oldPrefix, "preferred_username")
 	must[*pb.SignInChange](t)(r.Service.SetProvider(t.Context(), r.caller(r.admin), &pb.SetProviderRequest{Provider: &pb.Provider{
 		Issuer: r.idp.Issuer, Audience: authtest.Audience, SubjectPrefix: "sso:",
 		Rules: []*pb.RoleRule{{Claim: "groups", Value: "staff", Roles: []string{"operator"}}},

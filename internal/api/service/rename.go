@@ -86,11 +86,12 @@ func errFormerName(subject string, now auth.Naming) error {
 
 const findSubjectWithin = 2 * time.Second
 
-// checkBareName is checkNotFormerName for a subject with no prefix, which also stands for the user of that name under the default one.
+// checkBareName is checkNotFormerName for a subject with no prefix, which also stands for the user of that name under the default one, or under none.
 // It passes if it is the subject of one of the cluster's own tokens.
 func (s *Service) checkBareName(ctx context.Context, p *auth.Policy, subject string) error {
 	now, _ := p.Naming()
-	if subject == "" || auth.IsBuiltIn(subject) || strings.HasPrefix(subject, now.Prefix) || checkNotFormerName(p, auth.DefaultSubjectPrefix+subject) == nil {
+	wasBare := func(old auth.Naming) bool { return old.Prefix == "" && old.Claim != now.Claim }
+	if subject == "" || auth.IsBuiltIn(subject) || strings.HasPrefix(subject, now.Prefix) || checkNotFormerName(p, auth.DefaultSubjectPrefix+subject) == nil && !slices.ContainsFunc(p.FormerNamings, wasBare) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, findSubjectWithin)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/rollback/table"
@@ -62,5 +63,36 @@ func TestASingleResolveNeedsAReviewFromAfterTheUpgrade(t *testing.T) {
 		}
 		req.AsOf = again.AsOf
 		answer(s, api.Resolve, req)
+	})
+}
+
+func TestAnOldPlansSecondTraceOutlastsASplit(t *testing.T) {
+	beginWithEarlierRules(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		via := s.machines[0]
+		via.overwrite("billing", "invoice", via.overwrite("job", "policy"))
+		id := answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, DryRun: true}).Id
+		wantInvoice := func(when string) {
+			s.await(func() error {
+				if state := answer(s, api.GetRollback, &recantpb.GetRollbackRequest{Id: id}).State; state != recantpb.RollbackState_ROLLBACK_STATE_PLANNED {
+					return fmt.Errorf("the plan is %v", state)
+				}
+				return nil
+			})
+			if got := answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id}).Conflicts; len(got) != 1 || got[0].Key != "invoice" {
+				t.Errorf("%s, the conflicts are %v", when, got)
+			}
+		}
+		wantInvoice("at first")
+		s.upgradeRules()
+		wantInvoice("after the upgrade")
+		answer(s, api.Configure, &recantpb.ConfigureRequest{LeastGroups: 4})
+		s.await(func() error {
+			if groups := len(answer(s, api.Status, &recantpb.StatusRequest{}).Groups); groups < 4 {
+				return fmt.Errorf("there are %d groups", groups)
+			}
+			return nil
+		})
+		wantInvoice("after a split")
 	})
 }

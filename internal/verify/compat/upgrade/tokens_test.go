@@ -82,7 +82,14 @@ func TestWhatGoesBackToAnUntracedTokenIsRefused(t *testing.T) {
 		return len(rescue) > 0
 	})
 	s.awaitReadiness("n1", `"ok"`)
+	req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, s.Nodes[0].HTTP+"/v1/tokens", strings.NewReader(`{"subject":"olga","roles":["operator"]}`)))
+	req.Header = http.Header{"Authorization": {"Bearer " + strings.TrimSpace(string(rescue))}, "Content-Type": {"application/json"}}
+	reply, err := http.DefaultClient.Do(req)
+	check(err)
+	defer reply.Body.Close()
 	var rescued issued
-	check(json.Unmarshal([]byte(s.run(this, "token", "issue", "olga", "--role", "operator", "--json", "--addr", s.Nodes[0].HTTP, "--token", strings.TrimSpace(string(rescue)))), &rescued))
+	if check(json.UnmarshalRead(reply.Body, &rescued)); rescued.Token == "" {
+		t.Fatalf("the rescue token got %s", reply.Status)
+	}
 	s.wantGood(true, rescued)
 }

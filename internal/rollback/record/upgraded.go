@@ -18,7 +18,8 @@ import (
 func (s *Store) Traced(rec *Record) *pb.Pass {
 	p := rec.Pass()
 	p.Repairs = !table.AsBeforeFormat4
-	p.Again = p.Repairs && p.Dry && !rec.Adoptable && s.rt.Layout().Has(format.RetracedPlans)
+	// A list may yet turn to the plan's pass.
+	p.Again = p.Repairs && !rec.Adoptable && s.rt.Layout().Has(format.RetracedPlans)
 	return p
 }
 

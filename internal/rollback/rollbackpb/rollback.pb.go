@@ -96,7 +96,7 @@ type Pass struct {
 	Unsaved bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// Since format 4: the trace follows what the rollback's own resolves read. A real pass has other rows for that trace.
 	Repairs bool `protobuf:"varint,4,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	// Since format 5, for a plan that was made before format 4: its trace is made again, in other rows.
+	// Since format 5: any plan was made before format 4, so its trace is made again, in other rows.
 	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

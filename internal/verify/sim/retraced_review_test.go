@@ -46,6 +46,10 @@ func TestFullDisksListConflictsAfterAnUpgrade(t *testing.T) {
 	beforeUpgrading(t, func(s *scenario, id string, _ *recantpb.ConflictDetail) {
 		s.leaveFree(halfSpent)
 		s.upgradeRules()
+		s.await(func() error { // a new leader takes no order until it knows that its full followers keep up
+			_, err := call(s.machines[0], api.SetSuspension, &recantpb.SetSuspensionRequest{Actor: "nobody", Suspended: true})
+			return err
+		})
 		if got := answer(s, api.ListConflicts, &recantpb.ListConflictsRequest{Id: id}).Conflicts; len(got) != 1 {
 			t.Errorf("the conflicts are %v", got)
 		}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -46,8 +47,10 @@ func TestAnEarlierReleaseCannotLeadAnUpgradedNodeIntoALoss(t *testing.T) {
 	s.run(last, "cluster", "status", "--wait-whole", "1m")
 	s.loseTwo(last)
 	check(s.restart("n1", next))
-	for via, refusal := range []string{"must run one release", "n2 runs an earlier release"} {
-		s.eventually("a plan is refused with: "+refusal, func() bool {
+	// Release 0.4.0 compares the builds itself, or else the upgraded node refuses it.
+	refusal := regexp.MustCompile("must run one release|n2 runs an earlier release")
+	for via := range 2 {
+		s.eventually("a plan is refused by "+s.Nodes[via].Name, func() bool {
 			req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, s.Nodes[via].HTTP+"/v1/recovery/plan", strings.NewReader("{}")))
 			req.Header, req.Close = http.Header{"Authorization": {"Bearer " + s.Token}, "Content-Type": {"application/json"}}, true
 			resp, err := http.DefaultClient.Do(req)
@@ -59,7 +62,7 @@ func TestAnEarlierReleaseCannotLeadAnUpgradedNodeIntoALoss(t *testing.T) {
 			if resp.StatusCode == http.StatusOK {
 				t.Fatalf("the plan is %s", reply)
 			}
-			return strings.Contains(reply, refusal)
+			return refusal.MatchString(reply)
 		})
 	}
 }

@@ -229,12 +229,10 @@ func (s site) killAll() {
 	}
 }
 
-// startWith runs a node with more flags, until kill is called.
-func (s site) startWith(b build, name string, flags ...string) (kill func()) {
+// startWith runs a node with more flags, until the test ends.
+func (s site) startWith(b build, name string, flags ...string) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	cmd := exec.CommandContext(ctx, string(b), append([]string{"node", "--dir", filepath.Join(s.Dir, name), "--cache=64MiB"}, flags...)...)
 	check(cmd.Start())
-	kill = sync.OnceFunc(func() { cancel(); _ = cmd.Wait() })
-	s.t.Cleanup(kill)
-	return kill
+	s.t.Cleanup(func() { cancel(); _ = cmd.Wait() })
 }

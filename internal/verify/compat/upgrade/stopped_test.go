@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	stdcmp "cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
 // fromEachOldFormat runs a test on clusters that take --upgrade.
@@ -129,4 +131,30 @@ func TestAnEmptiedNodeOfAFinalizedClusterNeedsNoFlag(t *testing.T) {
 	check(os.Remove(filepath.Join(s.Dir, "n1", "layout")))
 	check(s.restart("n1", this))
 	s.awaitWhole(c, lastFormat)
+}
+
+// Its control group cannot commit the upgrade, so the recovery has to.
+func TestAnOldClusterThatHasLostItsMajorityUpgradesAndRecovers(t *testing.T) {
+	slow.Test(t)
+	third, this := compileRelease(t, thirdRelease), compile(t)
+	s := up(t, third)
+	s.run(third, "put", "before", "1")
+	s.run(third, "cluster", "status", "--wait-whole", "1m")
+	s.loseTwo(third)
+	s.killAll()
+	for _, name := range threeNodes {
+		check(s.upgrading().restart(name, this))
+	}
+	c := s.dial(s.Token)
+	var plan *pb.RecoveryPlan
+	s.eventually("there is a plan with every node", func() bool {
+		plan, _ = c.Service().PlanRecovery(t.Context(), &pb.PlanRecoveryRequest{})
+		return len(plan.GetNodes()) == len(threeNodes)
+	})
+	reply := must(c.Service().Recover(t.Context(), &pb.RecoverRequest{Plan: plan.Id, AcceptLoss: true}))
+	c = s.dial(stdcmp.Or(reply.Token, s.Token))
+	s.awaitWhole(c, newestFormat)
+	if value := must(c.Get(t.Context(), "before")).Value; string(value) != "1" {
+		t.Errorf("the record is %s", value)
+	}
 }

@@ -192,7 +192,7 @@ func (s *Indexes) Get(ctx context.Context, by records.Author, req *recantpb.GetI
 func (s *Indexes) List(ctx context.Context, reach Reach) (*recantpb.IndexList, error) {
 	all := &recantpb.IndexList{}
 	l, err := s.readList(ctx)
-	if err != nil || len(l.Indexes) == 0 { // which is so until an upgrade is finalized
+	if err != nil || len(l.Indexes) == 0 {
 		return all, err
 	}
 	built, err := s.readiness(ctx)

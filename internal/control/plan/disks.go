@@ -104,7 +104,7 @@ func (p *planner) fits(g cluster.GroupID, id cluster.NodeID) bool {
 	return p.fillWith(id, g) <= 1 || slices.Contains(p.Moves[g].Leaving, id) && p.lacks(p.disk(id), g) < p.disk(id).Reserve/2
 }
 
-// unmeasured reports whether a node has yet to measure its disk, as others have. Before format 3 none does.
+// unmeasured reports whether a node has yet to measure its disk, as others have.
 func (p *planner) unmeasured(id cluster.NodeID) bool { return p.disk(id) == nil && len(p.sizes) > 0 }
 
 // staysPut reports whether a group fits on another node, and its disk would give no cause to move back.

@@ -50,7 +50,7 @@ type NodeFacts struct {
 	NoRoomToSplit bool
 	// NeededBytes is what another node must then have as SpareBytes, to hold those groups and split them.
 	NeededBytes, SpareBytes uint64
-	// Disk is nil before format 3, and until the node has measured it.
+	// Disk is nil until the node has measured it.
 	Disk *Disk
 	// Format is the newest that its build supports, or zero if it has not been heard.
 	Format cluster.Format

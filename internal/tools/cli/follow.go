@@ -141,7 +141,7 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 		add(counts.GetAfterCut() > 0, "After that", "%s, not undone by this rollback", counted(counts.GetAfterCut(), "matching change"))
 		add(true, reverted, "%s%s", counted(counts.GetReverted(), "key"), undone)
 		add(counts.GetDeleted() > 0, deleted, "%s among those, which did not exist before the targets", counted(counts.GetDeleted(), "record"))
-		add(counts.Deleted == nil && isPlan(r), deleted, "any record that the targets created; plans count those once the upgrade is finalized")
+		add(counts.Deleted == nil && isPlan(r), deleted, "any record that the targets created; a new plan counts those")
 		add(counts.GetAlreadyUndone() > 0, "Already undone", "%s", counted(counts.GetAlreadyUndone(), "key"))
 		add(r.Units.GetCount() > 0, "Transactions", "%d, in %s", r.Units.GetTransactions(), counted(r.Units.GetCount(), "unit"))
 		add(true, "Conflicts", "%d edited since%s, %d derived from bad values; %d open", counts.GetConflict()-counts.GetLinked(), linkedText(counts.GetLinked()), counts.GetDerived(), counts.GetOpen())

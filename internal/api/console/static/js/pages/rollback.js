@@ -117,7 +117,7 @@ const DELETED = 'Those did not exist before the targets. History keeps their val
 
 function deletions({ deleted }, plan) {
   if (deleted === undefined) {
-    return plan && notice(undefined, 'Deletions are not counted', h('p', 'This would delete any record that the targets created. Plans count those once the upgrade is finalized.'));
+    return plan && notice(undefined, 'Deletions are not counted', h('p', 'This would delete any record that the targets created. A new plan counts those.'));
   }
   return deleted > 0 && notice('warn', `This ${plan ? 'would delete' : 'deleted'} ${plural(deleted, 'record')}`, h('p', DELETED));
 }

@@ -30,12 +30,16 @@ To prevent it, the first version also required that the hybrid clock had been pa
 
 A provider's token carries no such reading. It is judged by the provider's own clock too, from the `Date` of the reply that has its keys.
 
+A tester showed both early ends on real nodes, twice each beside a control. After one node had run alone for 25 s, its return ended a 20 s token that was 2 s old. With the `Date` an hour ahead, every new token of five minutes was refused, and with 200 s none.
+Each refusal said only that the token had expired, at a time still to come. It now names the clock. Neither rule was loosened, as the nodes see the same after a real setback, and an early end lets nobody in.
+
 | Also weighed | Why not |
 | --- | --- |
 | Noting each setback in the sign-in policy | Every node would have to note it, with no way to tell two notes of one step from two steps. A token would work until the note had spread |
+| Counting only while most nodes are heard, so that no reading leaps | A node that stayed up is the only witness when the others come back with wrong clocks |
 | A list of steps on each node | A new node, or one that was down, would know none |
 
 **What no rule can do** is the case above, where the time passed while every node was off. The odometer misses that, and up to a minute when all crash together. Such a token is accepted, as in world A.
 The first token, and those from before format 5, have no reading.
 
-Tests: `auth.TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack`, `auth.TestAProvidersTokenExpiresByItsOwnClockToo`, and `TestAnExpiredTokenStaysSoThroughASetbackAndARestart` in internal/verify/sim.
+Tests: `auth.TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack`, `auth.TestAProvidersTokenExpiresByItsOwnClockToo`, `auth.TestATokenThatEndsBeforeItsDateIsToldByWhichClock`, and `TestAnExpiredTokenStaysSoThroughASetbackAndARestart` in internal/verify/sim.

@@ -18,3 +18,18 @@ func (s *Signer) RunTimeAt(expires time.Time) int64 {
 func (s *Signer) HasRunOut(untilRun int64) bool {
 	return untilRun != 0 && int64(s.RunTime().Seconds()) >= untilRun
 }
+
+// checkExpiry names the clock that has ended a token, as the date may still be to come by the caller's.
+func (s *Signer) checkExpiry(claims *Claims, now time.Time) error {
+	var why string
+	switch {
+	case !now.Before(claims.Expires):
+	case s.HasRunOut(claims.untilRun):
+		why = ", by the cluster's running time: its clocks were set back, or a node has returned that ran while the others were off; get a new one"
+	case claims.providerKeys != nil && claims.providerKeys.hasExpired(claims.Expires):
+		why = ", by the Date that the identity provider sends with its keys; if new tokens fail too, check that server's clock and the cluster's"
+	default:
+		return nil
+	}
+	return unauthenticatedf("the token expired at %s%s", claims.Expires.UTC().Format(time.RFC3339), why)
+}

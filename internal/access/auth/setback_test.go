@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -99,4 +100,23 @@ func TestAProvidersTokenExpiresByItsOwnClockToo(t *testing.T) {
 	}
 	wantCode(t, s, "one that has expired", lasting(time.Hour), unauthenticated)
 	wantCode(t, s, "one that has not", lasting(2*time.Hour), accepted)
+}
+
+func TestATokenThatEndsBeforeItsDateIsToldByWhichClock(t *testing.T) {
+	var clock movableClock
+	clock.skip(-90 * time.Minute)
+	s, idp := trusting(t, clock.now)
+	run := time.Hour
+	s.RunTime = func() time.Duration { return run }
+	own, _, err := s.Issue(Grant{Subject: "job", Roles: AllRoles, TTL: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	run += 2 * time.Hour
+	users := idp.Token(said{"groups": "staff", "iat": clock.now().Unix(), "exp": clock.now().Add(time.Hour).Unix()})
+	for token, clock := range map[string]string{own: "running time", users: "Date"} {
+		if _, err := s.Verify(token); err == nil || !strings.Contains(err.Error(), clock) {
+			t.Errorf("a token that has expired by the %s gives: %v", clock, err)
+		}
+	}
 }

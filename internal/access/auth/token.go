@@ -227,8 +227,8 @@ func (s *Signer) Check(claims *Claims) error {
 	if now.Before(claims.notBefore) {
 		return cmp.Or(guessing, unauthenticatedf("the cluster's time has been set far back since the token was issued; get a new one"))
 	}
-	if !now.Before(claims.Expires) || s.HasRunOut(claims.untilRun) || claims.providerKeys != nil && claims.providerKeys.hasExpired(claims.Expires) {
-		return cmp.Or(guessing, unauthenticatedf("the token expired at %s", claims.Expires.UTC().Format(time.RFC3339)))
+	if err := s.checkExpiry(claims, now); err != nil {
+		return cmp.Or(guessing, err)
 	}
 	if !claims.lastsUntil.IsZero() && !time.Now().Before(claims.lastsUntil) {
 		return unauthenticatedf("the rescue token's hour is over")

@@ -220,3 +220,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A restore in flight at a finalize brought back a bad value](bugs/restore-racing-finalize-hides-bad-value.md).
 - [A job and a list with one `as_of` went by different rules](bugs/job-and-list-disagree-on-old-as-of.md).
 - [An old repair's scan opens more keys than the manual said](bugs/old-scan-opens-whole-transaction.md).
+- [A restore took the number of a recovery that had lost nothing](bugs/restore-takes-a-recoverys-number.md).

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencepb"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -37,6 +38,8 @@ type Checkpoint struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// LogEnds, in a backup's since format 4, are the parts of those whose changes are listed for review.
 	LogEnds []Gap `json:"log_ends,omitempty"`
+	// Epochs, in a backup's, is the highest number that a recovery or a restore has taken, with or without a gap.
+	Epochs uint64 `json:"epochs,omitzero"`
 	// Partitions, in a backup's, are those that any group had at the cut, or all had claimed. No other group had a key that they move.
 	Partitions recantpb.Partitions `json:"partitions,omitempty"`
 }
@@ -196,6 +199,9 @@ func (n *Notary) extendToKept(ctx context.Context, caller string, g cluster.Grou
 // It shows any later alteration, but cannot say where in a group that is. begun has what only a backup's says.
 func (n *Notary) SignCut(ctx context.Context, layout *cluster.Layout, cut hlc.Timestamp, begun Checkpoint) ([]byte, error) {
 	begun.LogEnds = signedGaps(cluster.GapProtos(layout.AllLogEnds()))
+	if layout.Has(format.BackupEpochs) {
+		begun.Epochs = max(layout.LastRecovery().Epoch, layout.InheritedEpochs)
+	}
 	return n.signChains(ctx, layout, cut, begun, func(ctx context.Context, g cluster.GroupID) (Chain, error) {
 		kept, err := n.watch.majorityChain(ctx, g, cut)
 		return Chain{{UpTo: Stamp(cut), Chain: Hash(kept)}}, err

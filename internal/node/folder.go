@@ -55,7 +55,8 @@ type InitOptions struct {
 	Cut time.Time
 	// Origin is what a restored cluster is to put on record.
 	Origin *Origin
-	// Gaps, LogEnds and Partitions are those of a restored history.
+	// Epochs, Gaps, LogEnds and Partitions are those of a restored history.
+	Epochs        uint64
 	Gaps, LogEnds []cluster.Gap
 	Partitions    []string
 }
@@ -72,7 +73,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
 		return nil, "", err
 	}
-	layout.Partitions, layout.LogEnds = o.Partitions, o.LogEnds
+	layout.Partitions, layout.LogEnds, layout.InheritedEpochs = o.Partitions, o.LogEnds, o.Epochs
 	if layout.Inherit(o.Gaps); o.Ranges != nil {
 		layout.Ranges = o.Ranges
 	}

@@ -96,6 +96,18 @@ func TestAFutureCausalTokenIsRefused(t *testing.T) {
 	}
 }
 
+func TestARestoredClusterServesNobodyBeforeItHasItsGap(t *testing.T) {
+	b := servicetest.New(nil)
+	c, get := admin(t, b), &pb.GetRequest{Keys: []string{"k"}}
+	b.Layout.OpenSeam(1)
+	write, read := codeOf(b.Service.Write(t.Context(), c, batchOf(put("k")))), codeOf(b.Service.Get(t.Context(), c, get))
+	if write != pb.Code_CODE_UNAVAILABLE || read != write || len(b.Calls()) != 0 {
+		t.Errorf("with no gap, a write gives %v and a read %v", write, read)
+	}
+	b.Layout.CloseSeam(2)
+	must[*pb.GetResponse](t)(b.Service.Get(t.Context(), c, get))
+}
+
 func TestAnErrorWithoutACodeNeverClaimsThatNothingHappened(t *testing.T) {
 	b := servicetest.New(func(context.Context, proto.Message) (proto.Message, error) { return nil, errors.New("lost") })
 	c := admin(t, b)

@@ -112,7 +112,7 @@ type Layout struct {
 	InheritedGaps int `json:"inherited_gaps,omitempty"`
 	// Seam is set, for good, in a cluster whose history may lack the end of the one that it was restored from.
 	Seam Seam `json:"seam,omitzero"`
-	// InheritedEpochs is the highest of those gaps' epochs and the seam's. The first recovery takes the next number. Before format 4 it is zero.
+	// InheritedEpochs is the highest of that history's epochs and the seam's. The first recovery takes the next number. Before format 4 it is zero.
 	InheritedEpochs uint64 `json:"inherited_epochs,omitempty"`
 	// LogEnds, since format 4, has the spans of unconfirmed changes that Recoveries do not show: those in inherited gaps, and in
 	// the wider gaps of a recovery that went back to fenced disks. Like Recoveries, it changes only with the epoch.

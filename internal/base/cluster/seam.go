@@ -47,7 +47,7 @@ func (l *Layout) SeamGap() Gap {
 // CheckSeam fails while the layout has a seam and not its gap.
 func (l *Layout) CheckSeam() error {
 	if l.SeamGap().Epoch != l.Seam.Epoch {
-		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the cluster has yet to put on record what its restore may have lost; start most of its nodes")
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the cluster has yet to put on record what its restore may have lost; a new cluster needs all of its nodes to start, and \"recant cluster status\" says what it waits for")
 	}
 	return nil
 }

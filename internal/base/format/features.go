@@ -26,6 +26,8 @@ const (
 
 	// Seams has a layout say what its restore may have lost.
 	Seams Feature = 5
+	// BackupEpochs has a backup say which epochs' numbers its history has used.
+	BackupEpochs Feature = 5
 
 	// The layout and settings.
 

@@ -94,6 +94,7 @@ func isAt(file *os.File, path string) bool {
 // shape fills in what a new cluster takes from the backup, and returns what each of the backup's groups becomes there.
 func (b *Backup) shape(o node.InitOptions) (_ node.InitOptions, heirs [][]cluster.GroupID, err error) {
 	o.Shards, o.Groups, o.Cut = int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups)), b.Cut().Time()
+	o.Epochs = b.Checkpoint.Epochs
 	o.Gaps, o.LogEnds, o.Partitions = evidence.GapsOf(b.Checkpoint.Gaps), evidence.GapsOf(b.Checkpoint.LogEnds), b.Checkpoint.Partitions
 	o.Origin = &node.Origin{Backup: b.Cut().String(), Cluster: b.Checkpoint.Cluster, Final: b.Final() && !b.MayBeBehind, Key: b.Key()}
 	if o.Ranges, heirs, err = b.heirsIn(o.Groups); err != nil {

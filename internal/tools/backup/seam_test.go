@@ -1,13 +1,19 @@
 package backup_test
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -65,5 +71,40 @@ func TestAFinalBackupLeavesNoGap(t *testing.T) {
 	moved := restore(t, must(backup.TakeFinal(t.Context(), original.Backups(), folderShelf(t.TempDir()), false, &backup.Progress{})), 1)
 	if gaps := moved.gaps(); len(gaps) > 0 {
 		t.Errorf("a planned move has the gaps %v", gaps)
+	}
+}
+
+func TestARestoreTakesNoNumberOfARecoveryThatLostNothing(t *testing.T) {
+	original, ctx := start(t, 1), t.Context()
+	plan := must(original.Service().PlanRecovery(ctx, &recantpb.PlanRecoveryRequest{}))
+	must(original.Service().Recover(ctx, &recantpb.RecoverRequest{Plan: plan.Id, Reason: "a rehearsal"}))
+	moved := restore(t, must(backup.TakeFinal(ctx, original.Backups(), folderShelf(t.TempDir()), false, &backup.Progress{})), 1)
+	b, _ := moved.take(folderShelf(t.TempDir())) // this cluster has had no recovery of its own
+	restored := restore(t, b, 1)
+	if gaps := restored.gaps(); len(gaps) != 1 || gaps[0].Epoch != 2 {
+		t.Errorf("after recovery 1, a restore has the gaps %v", gaps)
+	}
+	if changes := restored.history("_recovery/1", 0); len(changes) != 1 {
+		t.Errorf("the record of recovery 1 has the changes %v", changes)
+	}
+}
+
+// The gap is given an end that no group has reached, as a quiet one may not have after a real restore.
+func TestNowIsNeverInARestoresGap(t *testing.T) {
+	end := hlc.FromTime(time.Now().Add(time.Hour))
+	s := startWith(t, 1, func(disk vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		layout, token, err := node.Init(disk, o)
+		return layout, token, cmp.Or(err, node.EditIdentity(disk, filepath.Join(o.Dir, "n1"), func(id *cluster.Identity) error {
+			id.Layout.OpenSeam(1)
+			id.Layout.CloseSeam(end)
+			return nil
+		}))
+	})
+	s.awaitRecord("_recovery/1", "gaps")
+	if cut := hlc.Timestamp(must(s.Rollback(t.Context(), "rb-recovery-1")).Cut); cut <= end { // its trace then moves every group on
+		t.Errorf("the cluster's first cut is %v, though the gap ends at %v", cut, end)
+	}
+	if scan := must(s.Service().Scan(t.Context(), &recantpb.ScanRequest{})); hlc.Timestamp(scan.AsOf) <= end || len(scan.Gaps) > 0 {
+		t.Errorf("a scan is as of %v and names the gaps %v, though the gap ends at %v", hlc.Timestamp(scan.AsOf), scan.Gaps, end)
 	}
 }

@@ -41,6 +41,8 @@ type Backend struct {
 	Elapsed atomic.Int64
 	// Backlogged is a lane in which every call is refused.
 	Backlogged budget.Lane
+	// Layout is the node's.
+	Layout cluster.Layout
 
 	answer Answer
 	mu     sync.Mutex
@@ -54,7 +56,7 @@ type Answer func(ctx context.Context, req proto.Message) (proto.Message, error)
 // New returns a backend and the service over it. With a nil answer every call succeeds and is kept
 // for Calls; with an answer, the answer alone sees them.
 func New(answer Answer) *Backend {
-	b := &Backend{answer: answer, Registry: prometheus.NewRegistry()}
+	b := &Backend{answer: answer, Registry: prometheus.NewRegistry(), Layout: cluster.Layout{Format: cluster.Supported.Newest}}
 	b.Signer = auth.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "test", func() time.Time {
 		return Present.Time().Add(time.Duration(b.Elapsed.Load()))
 	})
@@ -125,7 +127,7 @@ func (parts) Now() hlc.Timestamp    { return Present }
 func (parts) Epoch() uint64         { return 7 }
 func (parts) Ready() error          { return nil }
 
-func (parts) Layout() *cluster.Layout { return &cluster.Layout{Format: cluster.Supported.Newest} }
+func (p parts) Layout() *cluster.Layout { return &p.Backend.Layout }
 
 func (parts) Routes() *pb.RoutesResponse {
 	return &pb.RoutesResponse{Shards: 1, Nodes: []*pb.NodeAddress{{Name: "n1"}}, RoutesEpoch: 7}

@@ -67,13 +67,17 @@ func runGapSeed(t *testing.T, seed uint64) {
 		}
 		before := tr.review()
 		before.requireAll()
-		taken := d.backUpVia(d.machines[0])
+		taken, epoch := d.backUpVia(d.machines[0]), answer(d.scenario, api.Status, &recantpb.StatusRequest{}).Epoch
 		d.restoreAll(taken, map[bool]int{true: rng.IntN(3) * len(taken.Groups)}[taken.Checkpoint.Ranges == nil])
-		if after := tr.review(); !maps.Equal(after.listed, before.listed) || len(after.changes) != len(before.changes) || !slices.Equal(after.gaps, before.gaps) {
-			t.Fatalf("%d changes, the gaps %v and the conflicts %v are restored as %d, %v and %v", len(before.changes), before.gaps, before.listed, len(after.changes), after.gaps, after.listed)
-		} else {
-			after.requireLookups()
+		after := tr.review()
+		own := cluster.Gap{Epoch: epoch + 1, LastShard: taken.Checkpoint.Shards - 1, After: taken.Cut()} // the restore's, which ends at the first start
+		if len(after.gaps) > 0 {
+			own.UpTo = after.gaps[len(after.gaps)-1].UpTo
 		}
+		if !maps.Equal(after.listed, before.listed) || len(after.changes) != len(before.changes) || !slices.Equal(after.gaps, append(slices.Clip(before.gaps), own)) {
+			t.Fatalf("%d changes, the gaps %v and the conflicts %v are restored as %d, %v and %v", len(before.changes), before.gaps, before.listed, len(after.changes), after.gaps, after.listed)
+		}
+		after.requireLookups()
 		t.Logf("%d requests, met %v, %.1f s, fingerprint %016x", len(tr.deals), d.verdicts, time.Since(w.began).Seconds(), fingerprint(w, &history.History{}))
 	})
 }

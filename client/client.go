@@ -86,7 +86,6 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		config.RetryFor = DefaultRetryFor
 	}
 	c := &Client{config: config, nodes: map[string]*node{}, lines: lines{waiting: map[string][]*update{}}, stale: make(chan *node, 1), firstAsked: rand.IntN(1 << 30)}
-	c.runs.number = clientNumbers.Add(1)
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.service = recantpb.NewRecantClient(anyNode{c})
 	c.routes.Store(&routes{all: &ring{nodes: c.nodesAt(config.Addrs)}})

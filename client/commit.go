@@ -48,7 +48,7 @@ func (c *Client) Commit(ctx context.Context, t Transaction) (Committed, error) {
 
 // CommitEach applies any number of transactions, each on its own and in any order, and returns their results.
 func (c *Client) CommitEach(ctx context.Context, transactions []Transaction) []Committed {
-	if c.runs.inside() {
+	if c.runs.inside() && slices.ContainsFunc(transactions, func(t Transaction) bool { return len(t.Writes) > 0 }) {
 		return slices.Repeat([]Committed{{Err: errChangeInRun}}, len(transactions))
 	}
 	b := batch{client: c, items: make([]item, len(transactions)), results: make([]Result, len(transactions)), retry: c.newRetrier()}

@@ -18,15 +18,15 @@ import (
 // Edits of a busy record take turns, as [Client.Update]'s do. So a run may be given a value that is then not
 // saved. Then, or if the record's leader changes, that run saves nothing, its result is dropped, and fn runs again.
 //
-// Inside fn, the client's own writes are CodeInvalid, and so is any client's Edit, Transact or Update.
+// Inside fn, the client's own writes are CodeInvalid, and so are the saves of any client's Edit, Transact or Update.
 func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
-	if err := refuseRun(ctx, "an edit"); err != nil {
+	if err := refuseContextKey(ctx, "an edit"); err != nil {
 		return err
 	}
 	retry, turn := c.newRetrier(), time.Duration(0)
 	var lostOn, turnFirstAt string
 	for {
-		e := &Editor{client: c, ctx: ctx, turn: turn, began: time.Now(), read: newView()}
+		e := &Editor{client: c, ctx: ctx, nested: insideAnyRun(), turn: turn, began: time.Now(), read: newView()}
 		e.takePlainTurn(turnFirstAt)
 		err := e.run(func() error { return fn(e) })
 		if e.outrunOn == "" || !raced(err) {
@@ -62,6 +62,7 @@ type Editor struct {
 	outrunOn string // a key that someone else changed between our read and our save
 	saves    saves
 	ended    bool
+	nested   bool // it runs inside another function, so it may only read
 	// turn is how long a turn it asks for. The time since began is its own work, and no wait for a turn.
 	turn                  time.Duration
 	began                 time.Time
@@ -94,6 +95,8 @@ func errOnlyInPart(key string) error {
 func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	if e.ended {
 		return 0, errEnded
+	} else if e.nested {
+		return 0, errNestedRun
 	}
 	base, known := e.read.baseOf(key)
 	if err := e.read.checkOneState(key); err != nil {

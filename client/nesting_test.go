@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -73,7 +74,7 @@ func TestAFunctionChangesNothingPastItsHandle(t *testing.T) {
 	}
 	for outer, run := range runners {
 		for inner, change := range changes {
-			for _, frames := range []int{0, 60, 200} {
+			for _, frames := range []int{0, 60, 200, 5000} {
 				if err := run(ctx, c, "account", func() error { return deep(frames, change) }); client.CodeOf(err) != client.CodeInvalid {
 					t.Errorf("%s, %d calls deep in %s, gave %v", inner, frames, outer, err)
 				}
@@ -129,6 +130,61 @@ func TestAHandleEndsWithItsFunction(t *testing.T) {
 	} {
 		if client.CodeOf(err) != client.CodeInvalid {
 			t.Errorf("call %d gave %v", i, err)
+		}
+	}
+}
+
+// A caller's deferred functions run on top of the stack that panicked.
+func TestACallerMayWriteOnceItsFunctionHasPanicked(t *testing.T) {
+	t.Parallel()
+	c, ctx := nodetest.Start(t, 1).Dial(), t.Context()
+	for _, key := range []string{"busy", "a", "b"} {
+		mustPut(t, c, key, "0")
+	}
+	put := func() error { _, err := c.Put(ctx, overwrite("lock", "0")); return err }
+	for name, run := range runners {
+		for _, leave := range []func(){func() { panic("its own") }, runtime.Goexit} {
+			var plain, saving, nested, within error
+			caller := func() {
+				defer func() {
+					_ = recover()
+					plain, saving, nested = put(), run(ctx, c, "b", func() error { return nil }), run(ctx, c, "b", put)
+				}()
+				_ = run(ctx, c, "a", func() error {
+					defer func() { within = put() }()
+					leave()
+					return nil
+				})
+			}
+			wantCode(t, run(ctx, c, "busy", func() error { meanwhile(caller); return nil }), 0)
+			if plain != nil || saving != nil || client.CodeOf(nested) != client.CodeInvalid || client.CodeOf(within) != client.CodeInvalid {
+				t.Errorf("after %s, a put gave %v, a run %v, and a put in a run %v; a put as it ended gave %v", name, plain, saving, nested, within)
+			}
+		}
+	}
+}
+
+func TestAFunctionMayCallWhatOnlyReads(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := nodetest.Start(t, 1), t.Context()
+	c, other := nodes.Dial(), nodes.Dial()
+	mustPut(t, c, "a", "0")
+	rate := client.Ref{Key: "rate", Version: mustPut(t, c, "rate", "5")}
+	transact := func(c *client.Client, fn func(*client.Tx) error) error { _, err := c.Transact(ctx, fn); return err }
+	for _, run := range runners {
+		for _, inner := range []*client.Client{c, other} {
+			wantCode(t, run(ctx, c, "a", func() error {
+				_, err := inner.Commit(ctx, client.Transaction{Checks: []client.Ref{rate}})
+				return cmp.Or(err,
+					transact(inner, func(tx *client.Tx) error { _, err := tx.GetMany([]string{"a", "rate"}); return err }),
+					inner.Edit(ctx, func(e *client.Editor) error { _, err := e.Get("rate"); return err }))
+			}), 0)
+			for _, change := range []func(*client.Tx) error{
+				func(tx *client.Tx) error { _ = tx.Put("fee", []byte("1")); return nil },
+				func(*client.Tx) error { _, err := c.Put(ctx, overwrite("fee", "1")); return err },
+			} {
+				wantCode(t, run(ctx, c, "a", func() error { return transact(inner, change) }), client.CodeInvalid)
+			}
 		}
 	}
 }

@@ -19,9 +19,9 @@ import (
 // unchanged by then, and is declared on every save. Otherwise fn runs again, for up to RetryFor. So it does
 // if it fails after reading records that have since changed.
 //
-// Inside fn, the client's own writes are CodeInvalid, and so is any client's Edit, Transact or Update.
+// Inside fn, the client's own writes are CodeInvalid, and so are the saves of any client's Edit, Transact or Update.
 func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, error) {
-	if err := refuseRun(ctx, "Transact"); err != nil {
+	if err := refuseContextKey(ctx, "Transact"); err != nil {
 		return Committed{}, err
 	}
 	retry, turn, losses := c.newRetrier(), time.Duration(0), map[string]int{}
@@ -89,6 +89,9 @@ func (tx *Tx) checkView() error {
 }
 
 func (tx *Tx) commit() (Committed, error) {
+	if insideAnyRun() {
+		return Committed{}, errNestedRun
+	}
 	read := &tx.reader.read
 	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves}
 	for _, key := range slices.Sorted(maps.Keys(read.keys)) {

@@ -23,8 +23,11 @@ var errChainBroken = recantpb.Errorf(CodeVersionMismatch, "the write that this o
 // a node dies. Its result or error is then dropped and it runs again, for up to RetryFor. It must be
 // quick, have no other effects, and leave its argument as it is. It is refused what [Client.Edit]'s function is.
 func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) ([]byte, error)) (Version, error) {
-	if err := refuseRun(ctx, "an update"); err != nil {
+	if err := refuseContextKey(ctx, "an update"); err != nil {
 		return 0, err
+	}
+	if insideAnyRun() {
+		return 0, errNestedRun
 	}
 	if cmp.Or(w.Op, OpPut) != OpPut || w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IfNew || w.IdempotencyKey != "" || w.Resolves != "" {
 		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason and Actor")

@@ -11,6 +11,7 @@ import contextlib
 import contextvars
 import copy
 import copyreg
+import enum
 import functools
 import http.client
 import inspect
@@ -66,8 +67,9 @@ _BUSY_S, _LEAST_TURN_S = 2, 0.05
 _LOSSES_BEFORE_HOLDING = 3
 # The caller's own context may turn a number that does not fit into NaN.
 _EXACT = Context(traps=[InvalidOperation])
-# The run whose function this thread or task is inside. A task that the function starts inherits it, and may outlive it.
-_RUN: contextvars.ContextVar[Editor | None] = contextvars.ContextVar("recant_run", default=None)
+# The runs whose functions this thread or task is inside. A task or a process that a function starts inherits them, and may outlive them.
+_RUNS: contextvars.ContextVar[tuple[Editor, ...]] = contextvars.ContextVar("recant_runs", default=())
+_READING_POST = re.compile(r"/v1/(read|query|audit(/feed|/summary)?|key-lists|verify|export|recovery/plan|rollbacks/[^/]+/(groups|conflicts))")
 
 
 class Error(Exception):
@@ -304,22 +306,23 @@ def _query_string(query: dict) -> str:
         items = list(value) if isinstance(value, Iterable) and not isinstance(value, (str, bytes)) else [value]
         if not items:  # it would vanish, and so match everything
             raise Error("invalid", f"{name} is empty; leave it out if it should not apply")
-        for item in items:
-            if not isinstance(item, (str, bytes, int, float, Decimal)):
-                raise TypeError(f"{name} takes text or a number, not {item!r}")
-            pairs.append((name.encode(), item if isinstance(item, bytes) else (item if isinstance(item, str) else _encode(item)).encode()))
+        pairs += [(name.encode(), _query_value(name, item)) for item in items]
     return urllib.parse.urlencode(pairs)
 
 
-def _current_run() -> Editor | None:
-    run = _RUN.get()
-    return None if run is None or run._ended else run
+def _query_value(name: str, item: Any) -> bytes:
+    if isinstance(item, (str, bytes)):
+        return item if isinstance(item, bytes) else item.encode()
+    if isinstance(item, (int, float, Decimal)):
+        return _encode(item).encode()
+    if isinstance(item, enum.Enum) or type(item).__str__ is object.__str__:  # a datetime or a UUID has a text of its own
+        raise TypeError(f"{name} takes text or a number, not {item!r}")
+    return str(item).encode()
 
 
-def _refuse_nested_run() -> None:
-    if _current_run():
-        raise Error("invalid", "an edit or a transaction cannot begin inside the function of another, "
-                               "as it would be applied each time that the function runs; pass the handle down")
+def _enclosing_runs() -> tuple[Editor, ...]:
+    """A forked process would never see its parent's run end."""
+    return tuple(run for run in _RUNS.get() if not run._ended and run._process_id == os.getpid())
 
 
 def _index_path(name: str) -> str:
@@ -590,7 +593,7 @@ class Client:
         return self._write_one("delete", key, **options)
 
     def _refuse_inside_run(self) -> None:
-        if (run := _current_run()) and run._client is self:
+        if any(run._client is self for run in _enclosing_runs()):
             raise Error("invalid", "the client changes nothing inside the function of an edit or a transaction, as that would be applied "
                                    "each time that the function runs; save through the handle, or after the call has returned")
 
@@ -713,9 +716,8 @@ class Client:
         exception becomes a PartlyApplied.
 
         function must do its work before it returns, so it cannot be async or a generator. Inside it, this
-        client's own writes are "invalid", and so is any client's edit or transact.
+        client's own writes are "invalid", and so are the saves of any client's edit or transact.
         """
-        _refuse_nested_run()
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         lost_on = turn_first_at = None
         while True:
@@ -744,8 +746,9 @@ class Client:
 
     def commit(self, writes: Iterable[dict], **options: Any) -> dict:
         """Apply items of POST /v1/write together or not at all. The options and the reply are those of POST /v1/transact."""
-        self._refuse_inside_run()
         body = {**options, "writes": list(writes), "idempotency_key": options.get("idempotency_key") or uuid.uuid4().hex}
+        if body["writes"]:
+            self._refuse_inside_run()
         _refuse_parts(body["writes"])
         return self._send("POST", "/v1/transact", body, {}, changes=bool(body["writes"]))
 
@@ -755,7 +758,6 @@ class Client:
         Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
         is called again, even if it raised an exception. It has the same limits as an edit's.
         """
-        _refuse_nested_run()
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         losses: Counter[str] = Counter()
         turns_first: list[str] = []
@@ -816,7 +818,7 @@ class Client:
              idempotency_key: str | None = None, changes: bool | None = None) -> dict:
         """Make any call of the API, with retries. Unless changes says otherwise, all but GET may have an effect."""
         changes = method != "GET" if changes is None else changes
-        if changes:
+        if changes and not _READING_POST.fullmatch(path):
             self._refuse_inside_run()
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         headers = {"Idempotency-Key": key.encode()} if changes else {}
@@ -1113,22 +1115,28 @@ class Editor:
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
         self._unknown: list[str] = []  # the keys of saves that may have been applied
-        self._ended = False
+        self._ended, self._process_id, self._outer_runs = False, os.getpid(), _enclosing_runs()
 
     def _call(self, function: Callable[[Any], T], handle: Editor | Transaction) -> T:
         """Call the run's function. The handle ends with it, as nothing would check later work or run it again."""
-        outer = _RUN.set(self)
+        outer = _RUNS.set((*self._outer_runs, self))
         try:
             result = function(handle)
         finally:
             self._ended = True
-            _RUN.reset(outer)
+            _RUNS.reset(outer)
         if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
             if inspect.iscoroutine(result):
                 result.close()  # or Python warns that it was never awaited
             raise TypeError(f"the function returned a {type(result).__name__}, whose work would be done outside the run; give a plain "
                             "function, return a list in place of a generator, and from async code use asyncio.to_thread(client.edit, function)")
         return result
+
+    def _check_may_save(self) -> None:
+        self._refuse_if_ended()
+        if self._outer_runs:
+            raise Error("invalid", "an edit or a transaction cannot save inside the function of another, "
+                                   "as it would be applied each time that the function runs; pass the handle down")
 
     def _refuse_if_ended(self) -> None:
         if self._ended:
@@ -1265,7 +1273,7 @@ class Editor:
                 self._take_turn(key)
 
     def _save(self, op: str, key: str, **content: Any) -> str:
-        self._refuse_if_ended()
+        self._check_may_save()
         view = self._view
         state = view.state(key)
         known, base = not state.assumed, state.version
@@ -1442,7 +1450,7 @@ class Transaction:
                 raise Error("exists", f"{key!r} exists, and the transaction put it without reading it")
 
     def _save(self, key: str, value: Any, write: dict) -> None:
-        self._reader._refuse_if_ended()
+        self._reader._check_may_save()
         for peek in self._peeks:
             if peek.key == key:
                 self._view.note_state(peek)

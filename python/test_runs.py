@@ -1,17 +1,25 @@
 """What the model in client/model_test.go leaves out of edits and transactions. `go test ./python` runs these on a cluster."""
 
 import asyncio
+import datetime
 import enum
+import multiprocessing
 import os
 import threading
 import time
 import unittest
+import uuid
 import unittest.mock
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from decimal import Decimal
 
 import recant
 from test_recant import connect, meanwhile, proxy
+
+
+def create_in_an_edit(key: str) -> str:
+    with connect() as client:
+        return client.edit(lambda edit: edit.put(key, 1))
 
 
 class Runs(unittest.TestCase):
@@ -90,6 +98,30 @@ class Runs(unittest.TestCase):
                     self.assertRaisesRegex(recant.Error, "^invalid: .* each time", run, lambda _: change())
             self.assertFalse(client.read("nested/fee")[0].exists)
             client.transact(lambda _: other.put("nested/log", 1))
+
+    def test_a_function_may_call_what_only_reads(self) -> None:
+        client = self.client
+        version = client.put("reads/rate", 5)
+        with connect() as other:
+            for run in client.edit, client.transact:
+                for inner in client.edit, client.transact, other.edit, other.transact:
+                    self.assertEqual(run(lambda _: inner(lambda handle: handle.get("reads/rate").value)), 5)
+                    self.assertRaisesRegex(recant.Error, "^invalid", run, lambda _: inner(lambda _: client.put("reads/fee", 1)))
+                run(lambda _: client.commit([], checks=[{"key": "reads/rate", "version": version}]))
+                self.assertEqual(run(lambda _: client.call("POST", "/v1/audit/summary", {"prefix": "reads/", "by": ["actor"]}))["total"], 1)
+
+    def test_a_process_that_was_forked_in_a_function_may_write_later(self) -> None:
+        with ProcessPoolExecutor(1, mp_context=multiprocessing.get_context("fork")) as pool:
+            self.client.edit(lambda _: pool.submit(pow, 2, 3).result())  # its first use forks
+            self.assertEqual(pool.submit(create_in_an_edit, "pooled").result(), self.client.get("pooled").version)
+
+    def test_a_query_takes_what_has_a_text_of_its_own(self) -> None:
+        name = uuid.uuid4()
+        version = self.client.put(f"{name}/1", 1)
+        self.assertEqual([record.version for record in self.client.scan(name)], [version])
+        before = datetime.datetime.fromtimestamp(int(version, 16) // 10**9 - 1, datetime.timezone.utc)
+        self.assertEqual(list(self.client.scan(name, as_of=before)), [])
+        self.assertRaises(TypeError, self.client.scan_page, object())
 
     def test_a_task_that_outlives_a_function_may_write(self) -> None:
         async def later() -> str:

@@ -1,5 +1,6 @@
 """Run the scripts of model_test.go through the Python client, as model_run_test.go does through Go's, and print their outcomes."""
 
+import contextvars
 import json
 import os
 import sys
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import recant
 
 recant._PAGE_ROWS = 2
-client, rival = (recant.Client(os.environ["RECANT_ADDR"], os.environ["RECANT_TOKEN"], retry_for=60) for _ in range(2))
+client = recant.Client(os.environ["RECANT_ADDR"], os.environ["RECANT_TOKEN"], retry_for=60)
 
 
 class Script:
@@ -43,10 +44,10 @@ class Script:
 
     def do(self, handle: recant.Editor | recant.Transaction, kind: str, number: int, value: int) -> None:
         key, document = f"{self.prefix}{number}", {"n": value, "in": {"group": 2 * self.id + value % 2}}
-        if kind == "rival" and value:
-            rival.put(key, document, overwrite=True)
+        if kind == "rival" and value:  # as another thread of the same client would
+            contextvars.Context().run(client.put, key, document, overwrite=True)
         elif kind == "rival":
-            rival.delete(key, overwrite=True)
+            contextvars.Context().run(client.delete, key, overwrite=True)
         elif kind in ("get", "peek"):
             self.shown.append((number, getattr(handle, kind, handle.get)(key).value["n"]))
         elif kind in ("scan", "query"):

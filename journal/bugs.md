@@ -207,6 +207,11 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A bulk merge said that it erased later work](bugs/bulk-merge-claims-erased-work.md).
 - [A rollback's page went on showing a lifted suspension](bugs/lifted-suspension-stays-on-page.md).
 - [A misspelt key in the console's file of resolves passed as settled](bugs/misspelt-key-passes-in-file.md).
+- [After a function panicked, its caller's writes were refused as nested](bugs/nesting-guard-outlives-panic.md).
+- [The clients' guards refused programs that only read](bugs/client-guards-refuse-reads.md).
+- [A type for the amounts let a formula's 0 through](bugs/type-flag-lets-formula-zero-through.md).
+- [A replay passed its check, and then refused a row](bugs/replay-refuses-bare-value-halfway.md).
+- [A filter from a summary's first time missed the first change](bugs/summary-first-misses-its-change.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).
 - [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).

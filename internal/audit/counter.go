@@ -74,9 +74,9 @@ func (n *counter) addToHour(commit hlc.Timestamp, c *index.Count) {
 	n.hours.addMany(n.hour, c.Changes, c.First, c.Last)
 }
 
-// add counts a group's next change.
+// add counts a group's next change. It begins at its commit time, so that a filter from a count's first has all that was counted.
 func (n *counter) add(job *budget.Job, past *store.Past, c *change.Change) error {
-	one := index.Count{Labels: index.Labels{Actor: c.Actor, Run: c.Run}, Changes: 1, First: c.Version, Last: c.Version}
+	one := index.Count{Labels: index.Labels{Actor: c.Actor, Run: c.Run}, Changes: 1, First: c.Commit(), Last: c.Version}
 	n.addNames(&one)
 	n.addToHour(c.Commit(), &one)
 	if t := n.tallies[ByField]; t != nil {
@@ -90,7 +90,7 @@ func (n *counter) add(job *budget.Job, past *store.Past, c *change.Change) error
 			if !whole {
 				name += "…"
 			}
-			t.add(name, c.Version)
+			t.add(name, c.Commit(), c.Version)
 		}
 	}
 	return nil

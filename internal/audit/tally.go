@@ -32,9 +32,9 @@ func newTally(capacity int) *tally {
 }
 
 // add counts a change, once however often it is added. Versions must not fall from call to call.
-func (t *tally) add(name string, version hlc.Timestamp) {
+func (t *tally) add(name string, commit, version hlc.Timestamp) {
 	if count := t.counts[name]; count == nil || count.Last != uint64(version) {
-		t.addMany(name, 1, version, version)
+		t.addMany(name, 1, commit, version)
 	}
 }
 

@@ -24,7 +24,8 @@ func TestMergedTalliesBoundEveryTrueCount(t *testing.T) {
 					name = "a late flood"
 				}
 				truth[name]++
-				part.add(name, hlc.Timestamp(p*changesEach+i+1))
+				version := hlc.Timestamp(p*changesEach + i + 1)
+				part.add(name, version, version)
 				if len(part.counts) > 2*capacity {
 					t.Fatalf("seed %d: a tally holds %d names", seed, len(part.counts))
 				}

@@ -44,6 +44,8 @@ func TestConflictsAreSavedAndSettledFromAFile(t *testing.T) {
 	settle(saved, `No row has a "value"`)
 	settle(fixed+`{"key":"p/3","vaule":1}`, "Nothing was written, because of line 4")
 	settle(strings.Replace(saved, `"bad":`, `"value": 0, "bad":`, 1), "because of line 1. Its value would replace all of the record's fields")
+	call[object](s, "DELETE", "/v1/records/p/3", object{"overwrite": true})
+	settle("\n"+strings.Replace(strings.SplitAfter(saved, "\n")[2], `"bad":`, `"value": 0, "bad":`, 1), "because of line 2. Its value would replace all")
 	misspelt := strings.Replace(strings.SplitAfter(fixed, "\n")[0], "p/1", "P/1", 1)
 	settle(fixed+misspelt, "1 conflict resolved", "Failed: 2 rows", `2 "p/2" is at version`, `4 "P/1" is not among the conflicts`)
 	b.inspect("settled-from-a-file")

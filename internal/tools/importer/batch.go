@@ -34,7 +34,10 @@ func (o *Outcome) overwrites() bool { return o.Write.Overwrite && o.Item == nil 
 // replacesSource reports whether the row's condition is the version that a scan printed it from.
 func (o *Outcome) replacesSource() bool { return o.Source != 0 && o.Write.IfVersion == o.Source }
 
-func (o *Outcome) replacesWithBare() bool { return o.Bare && !o.createsOnly() }
+// doubtsBare reports whether a row's value must be compared with its record's form.
+func (o Options) doubtsBare(row *Outcome) bool {
+	return row.Bare && !row.createsOnly() && !o.replayChecked
+}
 
 // settle takes a leader's answer, or the one that it would give.
 func (o *Outcome) settle(err error) {
@@ -57,14 +60,14 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	}
 	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
 	looked := pick(batch, func(row *Outcome) bool {
-		return row.pending() && (row.Source != 0 || row.replacesWithBare() || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))
+		return row.pending() && (row.Source != 0 || o.doubtsBare(row) || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))
 	})
 	var deleted []*Outcome
 	for row := range withRecords(looked, func(rows []*Outcome) { look(ctx, c, rows) }) {
 		if row.pending() {
 			row.declareSource()
 		}
-		if row.pending() && row.replacesWithBare() {
+		if row.pending() && o.doubtsBare(row) {
 			row.Err = row.CheckReplaces(row.found.Value)
 		}
 		switch {

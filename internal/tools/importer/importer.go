@@ -39,6 +39,8 @@ type Options struct {
 	Checked func(rows int)
 
 	grant service.Grant
+	// replayChecked says that every row of a replay has passed. The records may from then on be of its own making.
+	replayChecked bool
 }
 
 // Outcome is what became of a row. If it has no Err and is not Unchanged, it was written.
@@ -66,6 +68,7 @@ func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, re
 		if err := o.check(ctx, c, file, report); err != nil {
 			return err
 		}
+		o.replayChecked = o.Replay && !file.Skipping()
 	}
 	return o.pass(ctx, c, file.Rows, report)
 }

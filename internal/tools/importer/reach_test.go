@@ -102,3 +102,10 @@ func TestATablesBareValueDoesNotReplaceAnObject(t *testing.T) {
 	wantValueOfA(t, c, `{"premium":100}`)
 	wantLoad(t, c, `{"op":"put","key":"a","value":0,"overwrite":true}`, form, importer.Options{}, "written")
 }
+
+func TestAReplayThatPassesTheCheckMayReplaceItsOwnObject(t *testing.T) {
+	c := nodetest.Start(t, 1).Dial()
+	table := "key,value\na,{}\n" + strings.Repeat("b,1\n", 2000) + "a,5\n"
+	wantLoad(t, c, table, intake.Options{Defaults: client.Write{Overwrite: true}}, importer.Options{Replay: true}, strings.Repeat(" written", 2002)[1:])
+	wantValueOfA(t, c, "5")
+}

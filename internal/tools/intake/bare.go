@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -47,15 +48,15 @@ func errRounded(text string) error {
 }
 
 // checkFormula refuses a zero beside an empty cell of a list of conflicts, since that is what a formula makes of one.
-func (s *sheet) checkFormula(value []byte, row tableRow) error {
-	c := s.columns[0]
-	if c.declared || strings.Trim(string(value), "0.") != "" {
+// No type excuses it, as one that is given for another row's sake would.
+func (s *sheet) checkFormula(cell string, row tableRow) error {
+	if !strings.Contains(cell, "0") || strings.ContainsAny(cell, `123456789"[{`) || strings.ContainsFunc(cell, unicode.IsLetter) {
 		return nil
 	}
 	for _, name := range printedValues {
 		if s.column(name) >= 0 && s.textUnder(name, row) == "" {
-			return recantpb.Invalidf("the value %s may be a formula's copy of the empty cell under %q; clear it to keep the conflict open, or if it is meant, add %s",
-				value, name, c.typeFlag(typeJSON))
+			return recantpb.Invalidf("the value %.40s may be a formula's copy of the empty cell under %q; "+
+				"clear it to keep the conflict open, or if it is meant, fill that cell or remove its column", cell, name)
 		}
 	}
 	return nil

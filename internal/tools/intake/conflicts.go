@@ -158,5 +158,5 @@ func (s *sheet) conflictValue(text string, row tableRow) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return value, s.checkFormula(value, row)
+	return value, s.checkFormula(text, row)
 }

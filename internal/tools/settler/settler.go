@@ -105,7 +105,11 @@ func (s *Settler) checkConflicts(ctx context.Context) error {
 			s.states[c.Key] = c.State
 		}
 		if row, isBare := s.bare[c.Key]; isBare && c.State == recantpb.ConflictState_CONFLICT_STATE_OPEN {
-			if err := row.CheckReplaces(c.Before.GetValue(), c.Current.GetValue()); err != nil {
+			before := c.Before.GetValue()
+			if len(before) == 0 && len(c.Current.GetValue()) == 0 {
+				before = c.Bad.GetValue() // nothing else shows the record's form
+			}
+			if err := row.CheckReplaces(before, c.Current.GetValue()); err != nil {
 				s.fail(row, err)
 			}
 		}

@@ -108,7 +108,7 @@ func TestAFileThatCannotBeSettledWholeDividesNoSet(t *testing.T) {
 		f.must(err)
 		defer unlucky.Close()
 		row := func(ref client.Ref, more string) string {
-			return fmt.Sprintf(`{"key":%q,"if_version":"%s","value":1%s}`+"\n", ref.Key, ref.Version, more)
+			return fmt.Sprintf(`{"key":%q,"if_version":"%s","value":{}%s}`+"\n", ref.Key, ref.Version, more)
 		}
 		rows := row(pairs[0][0], "") + row(pairs[0][1], "")
 		if err := f.settleFile(unlucky, id, rows); client.CodeOf(err) != client.CodeUnavailable || len(f.openKeys(id)) != 4 {

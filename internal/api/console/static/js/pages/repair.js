@@ -94,10 +94,10 @@ async function sortRows(id, rows) {
   let page = {};
   do {
     page = await api.askConflicts(id, 'conflicts', {}, { limit: 2000, values, cursor: page.cursor });
-    for (const { key, state, before, current } of page.conflicts) {
+    for (const { key, state, before, bad, current } of page.conflicts) {
       if (!strays.delete(key) || state !== 'open') continue;
       const row = rows.get(key);
-      const held = [before, current].filter(Boolean);
+      const held = (before || current ? [before, current] : [bad]).filter(Boolean);
       if (isBare(row.write.value) && held.length > 0 && !held.some(isBare)) {
         throw new Error(`Nothing was written, because of line ${row.line}. Its value would replace all of the record's fields. Give the whole record, or use Set on the conflict's page.`);
       }

@@ -126,12 +126,16 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 	facts := plan.Facts{
 		Nodes: make([]plan.NodeFacts, len(layout.Nodes)), Arrived: map[cluster.GroupID]bool{}, Healing: map[cluster.GroupID]bool{},
 		Sound: map[cluster.GroupID]bool{}, Prepared: map[cluster.GroupID][]cluster.NodeID{}, Divided: map[cluster.GroupID][]cluster.NodeID{},
+		Leaders: map[cluster.GroupID]cluster.NodeID{},
 	}
 	for i, n := range layout.Nodes {
 		pulse := h.pulses[n.ID]
+		missed := min(time.Since(pulse.at), time.Since(watched[i]))
 		facts.Nodes[i] = plan.NodeFacts{
 			Up:            time.Since(pulse.at) < downAfter,
-			Overdue:       min(time.Since(pulse.at), time.Since(watched[i])) > max(layout.ReplaceAfter, downAfter),
+			Late:          time.Since(pulse.at) > downAfter/2,
+			Away:          missed > downAfter,
+			Overdue:       missed > max(layout.ReplaceAfter, downAfter),
 			DiskFull:      pulse.GetDiskFull(),
 			NoRoomToSplit: pulse.GetNoRoomToSplit(),
 			NeededBytes:   pulse.GetNeededBytes(),
@@ -152,6 +156,10 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 				facts.Healing[g] = true
 			} else if seated {
 				facts.Arrived[g] = true
+			}
+			// Of two that claim a group, the later is believed.
+			if facts.Nodes[i].Up && pulse.at.After(h.pulses[facts.Leaders[g]].at) {
+				facts.Leaders[g] = n.ID
 			}
 			if led.Sound && facts.Nodes[i].Up {
 				facts.Sound[g] = true

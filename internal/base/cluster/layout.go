@@ -105,6 +105,8 @@ type Layout struct {
 	Placed map[GroupID]uint64 `json:"placed,omitempty"`
 	// Moves has the groups whose members are not yet known to be the wanted ones.
 	Moves map[GroupID]Move `json:"moves,omitempty"`
+	// Relief is empty unless some node is away.
+	Relief Relief `json:"relief,omitzero"`
 	// Recoveries and Gaps are only ever appended to. A gap may be found long after its recovery.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	Gaps       []Gap      `json:"gaps,omitempty"`
@@ -186,9 +188,6 @@ func (l *Layout) Wanted(g GroupID) []NodeID {
 	}
 	return l.Groups[g]
 }
-
-// Prefers reports whether a node is a group's preferred leader.
-func (l *Layout) Prefers(g GroupID, id NodeID) bool { return slices.Index(l.Wanted(g), id) == 0 }
 
 // Holders returns the nodes that keep a replica of a group: the wanted ones, and then those that are leaving.
 func (l *Layout) Holders(g GroupID) []NodeID {

@@ -31,6 +31,9 @@ const (
 
 	// The layout and settings.
 
+	// Relief is the layout's choice of leaders while nodes are away.
+	Relief Feature = 5
+
 	// Access.
 
 	// NamedOpenLists refuses a gRPC request that changes records, unless it names the lists that it leaves open.

@@ -20,7 +20,7 @@ func (s *survey) nextLayout(lines []*line, groups []Group) (*cluster.Layout, err
 		next.Format = max(next.Format, s.reports[0].NewestFormat)
 	}
 	next.ReserveInheritedEpochs()
-	next.Nodes, next.Groups, next.Dividing = slices.Clone(next.Nodes), slices.Clone(next.Groups), nil
+	next.Nodes, next.Groups, next.Dividing, next.Relief = slices.Clone(next.Nodes), slices.Clone(next.Groups), nil, cluster.Relief{}
 	next.Moves, next.Placed = map[cluster.GroupID]cluster.Move{}, map[cluster.GroupID]uint64{cluster.ControlGroup: next.Version}
 	for i, n := range next.Nodes {
 		if n.Dead && s.lists(n.ID) {

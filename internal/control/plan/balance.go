@@ -92,7 +92,7 @@ func (p *planner) canShift(g cluster.GroupID, from, to cluster.NodeID) bool {
 }
 
 // balanceLeaders changes which replica a group prefers. A node that is briefly down stays the
-// preferred one: its groups elect another meanwhile, and give it back.
+// preferred one: its groups elect another meanwhile (relief.go), and give it back.
 func (p *planner) balanceLeaders() {
 	for _, g := range p.WithControl() {
 		// Hot groups are spread among themselves, and the others fill in around them.

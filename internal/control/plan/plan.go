@@ -4,6 +4,7 @@
 // In order, it replaces replicas on dead nodes, empties draining ones, relieves disks that are filling, separates replicas
 // that share a machine or a zone, evens out replicas, gathers heirs that share history, and evens out leaders. Each step of the last five strictly
 // improves a score, so under steady facts the plans come to an end. A cluster that has outgrown its groups then splits them.
+// While nodes are away, it also spreads the groups that they led (relief.go).
 package plan
 
 import (
@@ -32,6 +33,8 @@ type Facts struct {
 	Healing map[cluster.GroupID]bool
 	// Leaderless has the moving groups that have long had no leader. They count as no copy either, as they may wait for an operator.
 	Leaderless map[cluster.GroupID]bool
+	// Leaders has each group's, as far as the nodes that are up have said.
+	Leaders map[cluster.GroupID]cluster.NodeID
 	// Weights has the groups that count as more than one, for their load.
 	Weights map[cluster.GroupID]int
 	// Sound has the groups whose leaders know of nothing against a split.
@@ -44,6 +47,8 @@ type Facts struct {
 // NodeFacts is about one node. It may be neither up nor overdue.
 type NodeFacts struct {
 	Up, Overdue, DiskFull bool
+	// Late says that it has missed a pulse, and Away that it has been listened for in vain for long enough to be down.
+	Late, Away bool
 	// Cramped says that its disk has lately filled during a move to it. It has room again once that copy is deleted, but not enough.
 	Cramped bool
 	// NoRoomToSplit says that the heirs of its groups could take its disk into the reserve.
@@ -72,6 +77,7 @@ func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 			p.beginRound()
 		}
 		p.balanceLeaders()
+		p.relieveLeaders()
 		return nil
 	})
 	return next

@@ -1,0 +1,185 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
+)
+
+// Elections give a lost node's groups to its few neighbours, and often all to one. A job's batch waits for the slowest
+// node, so the busiest sets the cluster's pace. It therefore passes a group on to a replica with fewer, which may pass
+// one of its own on in turn. No data moves. See journal/even-leaders.md.
+
+// longestChain is the most handovers that are spent on taking one group off the busiest node.
+const longestChain = 3
+
+// relieveLeaders keeps the handovers few. It starts from what the elections gave, makes only steps that lower the
+// busiest node, waits while more nodes may be going, and undoes its steps only when a node that was away leads again.
+func (p *planner) relieveLeaders() {
+	if !p.Has(format.Relief) {
+		return
+	}
+	away := slices.DeleteFunc(slices.Clone(p.usable), func(id cluster.NodeID) bool { return !p.facts.Nodes[id-1].Away })
+	if len(away) == 0 && len(p.Relief.For) == 0 {
+		return
+	}
+	r := &relief{planner: p, leaders: map[cluster.GroupID]cluster.NodeID{}}
+	missed := slices.DeleteFunc(slices.Clone(p.Relief.For), p.needsNoRelief)
+	r.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(away, missed))))
+	if len(missed) == len(p.Relief.For) {
+		maps.Copy(r.leaders, p.Relief.Leaders)
+		maps.DeleteFunc(r.leaders, func(g cluster.GroupID, id cluster.NodeID) bool { return !r.mayPass(g) || !r.mayTake(g, id) })
+	}
+	going := slices.ContainsFunc(p.usable, func(id cluster.NodeID) bool { return p.facts.Nodes[id-1].Late && !p.facts.Nodes[id-1].Away })
+	if len(away) > 0 && !going {
+		for r.tally(); r.lowerBusiest(); {
+			continue
+		}
+	}
+	if p.Relief = (cluster.Relief{}); len(r.leaders)+len(missed) > 0 {
+		p.Relief = cluster.Relief{For: r.absent, Leaders: r.leaders}
+	}
+}
+
+// needsNoRelief reports whether a node leads half of its groups again, or has lost them for good.
+func (p *planner) needsNoRelief(id cluster.NodeID) bool {
+	if !p.Node(id).Usable() {
+		return true
+	}
+	own, led := 0, 0
+	for _, g := range p.tallies[id].groups {
+		if g != cluster.ControlGroup && p.Wanted(g)[0] == id {
+			if own++; p.facts.Leaders[g] == id {
+				led++
+			}
+		}
+	}
+	return p.up(id) && 2*led >= own
+}
+
+// relief is a draft of a cluster.Relief.
+type relief struct {
+	*planner
+	absent  []cluster.NodeID
+	leaders map[cluster.GroupID]cluster.NodeID
+	// groups has those that each node would lead, the inherited ones first, and load their weight.
+	groups map[cluster.NodeID][]cluster.GroupID
+	load   map[cluster.NodeID]int
+}
+
+func (r *relief) inherited(g cluster.GroupID) bool { return slices.Contains(r.absent, r.Wanted(g)[0]) }
+
+// mayPass is false for a group whose own leader is back, so that it can ask for it.
+func (r *relief) mayPass(g cluster.GroupID) bool {
+	return r.ShardCount(g) > 0 && (!r.inherited(g) || !r.up(r.Wanted(g)[0]))
+}
+
+func (r *relief) mayTake(g cluster.GroupID, id cluster.NodeID) bool {
+	return slices.Contains(r.Wanted(g), id) && !slices.Contains(r.Moves[g].Joining, id) &&
+		r.Node(id).Usable() && !slices.Contains(r.absent, id) && !r.facts.Nodes[id-1].DiskFull
+}
+
+func (r *relief) tally() {
+	r.groups, r.load = map[cluster.NodeID][]cluster.GroupID{}, map[cluster.NodeID]int{}
+	for _, g := range r.AllGroups() {
+		elected := r.Wanted(g)[0]
+		if r.inherited(g) {
+			elected = r.facts.Leaders[g]
+		}
+		if id := cmp.Or(r.leaders[g], elected); id != 0 {
+			r.give(g, id)
+		}
+	}
+}
+
+// give puts first the groups that the node does not usually lead, as to pass one of those on leaves nothing more to undo.
+func (r *relief) give(g cluster.GroupID, id cluster.NodeID) {
+	at := 0
+	if r.Wanted(g)[0] == id {
+		at = len(r.groups[id])
+	}
+	r.groups[id] = slices.Insert(r.groups[id], at, g)
+	r.load[id] += r.weight(g)
+}
+
+// handover is one link of a chain.
+type handover struct {
+	group    cluster.GroupID
+	from, to cluster.NodeID
+}
+
+// lowerBusiest takes a group from each of the busiest nodes that lead more than their own. If one of them
+// cannot be relieved it changes nothing, since the pace would be the same.
+func (r *relief) lowerBusiest() bool {
+	burdened := slices.DeleteFunc(slices.Clone(r.usable), func(id cluster.NodeID) bool { return r.load[id] <= r.tallies[id].led })
+	if len(burdened) == 0 {
+		return false
+	}
+	most := r.load[slices.MaxFunc(burdened, func(a, b cluster.NodeID) int { return r.load[a] - r.load[b] })]
+	before := maps.Clone(r.leaders)
+	for _, id := range burdened {
+		if r.load[id] < most {
+			continue
+		}
+		chain := r.chainFrom(id)
+		if chain == nil {
+			r.leaders = before
+			return false
+		}
+		for _, h := range chain {
+			r.pass(h)
+		}
+	}
+	return true
+}
+
+func (r *relief) pass(h handover) {
+	r.groups[h.from] = slices.DeleteFunc(r.groups[h.from], func(g cluster.GroupID) bool { return g == h.group })
+	r.load[h.from] -= r.weight(h.group)
+	r.give(h.group, h.to)
+	if r.leaders[h.group] = h.to; r.Wanted(h.group)[0] == h.to {
+		delete(r.leaders, h.group)
+	}
+}
+
+// chainFrom returns a shortest chain that leaves its last node with less than its first had. Its groups weigh the same, so those between gain nothing.
+func (r *relief) chainFrom(first cluster.NodeID) []handover {
+	type place struct {
+		node   cluster.NodeID
+		weight int
+	}
+	seen := map[place]bool{}
+	for chains := [][]handover{nil}; len(chains) > 0; chains = chains[1:] {
+		chain, from := chains[0], first
+		if len(chain) > 0 {
+			from = chain[len(chain)-1].to
+		}
+		var best []handover
+		for _, g := range r.groups[from] {
+			weight := r.weight(g)
+			if !r.mayPass(g) || len(chain) > 0 && weight != r.weight(chain[0].group) {
+				continue
+			}
+			for _, to := range r.Wanted(g) {
+				if to == first || seen[place{to, weight}] || !r.mayTake(g, to) {
+					continue
+				}
+				seen[place{to, weight}] = true
+				longer := append(slices.Clip(chain), handover{g, from, to})
+				if r.load[to]+weight < r.load[first] && (best == nil || r.load[to] < r.load[best[len(chain)].to]) {
+					best = longer
+				}
+				if len(longer) < longestChain {
+					chains = append(chains, longer)
+				}
+			}
+		}
+		if best != nil {
+			return best
+		}
+	}
+	return nil
+}

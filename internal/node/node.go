@@ -20,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/query"
@@ -58,6 +59,7 @@ type node struct {
 	watch      *evidence.Watch
 	backups    *backupsource.Source
 	archiver   *archiver.Archiver
+	conflicts  *index.Index
 	metrics    *prometheus.Registry
 	records    *records.Records
 	stamps     *stamper
@@ -238,6 +240,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		return err
 	}
 	rollbacks.repairs.Plan, n.repairs = n.keeper.Last, rollbacks.repairs
+	n.conflicts = rollbacks.indexes
+	registerMarkMetrics(n.metrics, n.conflicts)
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay
@@ -275,6 +279,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { return n.keeper.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
+	tasks.Go(func() error { n.conflicts.Run(inner); return nil })
 	tasks.Go(func() error { n.watchSalvage(inner); return nil })
 	tasks.Go(func() error { n.watch.Run(inner); return nil })
 	tasks.Go(func() error { n.archiver.Run(inner); return nil })

@@ -3,6 +3,8 @@ package node
 import (
 	"log/slog"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
@@ -36,6 +38,7 @@ type rollbackCalls struct {
 	repairs *repair.Repairs
 	system  *system.Records
 	terms   *term.Runner
+	indexes *index.Index
 }
 
 // newRollbacks registers the handlers and tasks of rollbacks, conflicts and suspensions.
@@ -47,7 +50,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	history := lookup.New(rt, b, rollbacks)
 	linker := link.New(rt, b, terms, rollbacks, history, o.Store.CacheBytes)
 	decider := decide.New(rt, b, terms, rollbacks, recs.Transactions())
-	indexes := index.New(rt, b, recs, rollbacks, terms, o.ConflictMarkBytes)
+	indexes := index.New(rt, host, recs, rollbacks, terms, o.ConflictMarkBytes)
 	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})
 	finder := linked.New(rt, b, indexes, history)
 	lists := list.New(rt, b, recs, rollbacks, traces, indexes, finder)
@@ -69,5 +72,11 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	repairs.AddRecordStep(rollback.Repair, store.RollbacksState)
 	repairs.AddRecordStep(resolve.Repair, store.RollbacksState)
 	repairs.OnGaps = requests.TraceGaps
-	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms}
+	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms, indexes}
+}
+
+func registerMarkMetrics(registry prometheus.Registerer, indexes *index.Index) {
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Namespace: "recant", Name: "mark_lookups_total", Help: "Times that a read looked for a key in a conflict index, for want of marks in memory."},
+		func() float64 { return float64(indexes.LookedUp()) }))
 }

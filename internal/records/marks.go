@@ -13,7 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Only a group's leader knows its open conflicts, and a snapshot is read from any replica. But the leaders give the
+// Only a group's leader is sure to have the latest marks, and a snapshot is read from any replica. But the leaders give the
 // snapshot its cut, and with that the marks of its keys. A scan has no keys yet, so it asks again if they hold any mark.
 
 // Marker knows the open conflicts of the groups that a node leads.

@@ -20,7 +20,7 @@ import (
 )
 
 // idPrefix begins every rollback's ID.
-const idPrefix = "rb-"
+const idPrefix = table.IDPrefix
 
 // Repair is the repair.Step after which no rollback's record claims more or less than the groups have done.
 func Repair(ctx context.Context, shards *repair.Shards) error {

@@ -181,6 +181,9 @@ func (g *Group) publish(steps []step, at Position, format cluster.Format) {
 			} else {
 				g.dirty.Set(rowKey, viewString(s.value))
 			}
+			if s.table == Rollbacks {
+				g.RollbackRows.Offer(key, s.value)
+			}
 			if s.table == Suspensions {
 				g.suspensions[string(s.key)] = string(s.value)
 				if key == PartitionsRow {

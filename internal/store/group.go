@@ -16,6 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/internal/store/kv"
 	"github.com/harbor-mutual/recant/internal/store/locks"
+	"github.com/harbor-mutual/recant/internal/store/rowfeed"
 )
 
 // The columns of a group's history. Every change has a record in the first two.
@@ -38,6 +39,9 @@ type Position struct {
 // Group is one replica's state. Reads are safe beside Apply, and see whole entries only. Callers
 // ask about times at or below Applied().Stamp, or about hlc.Max for the newest that is applied.
 type Group struct {
+	// RollbackRows is offered each row of Rollbacks as it is applied.
+	RollbackRows rowfeed.Source
+
 	store   *Store
 	id      cluster.GroupID
 	dir     string
@@ -154,6 +158,7 @@ func (g *Group) open(reached uint64) error {
 
 // adopt makes the memory match a state that is in the DB.
 func (g *Group) adopt(state *groupState) error {
+	g.RollbackRows.Replace()
 	g.applied, g.durable, g.members = state.position, state.position, state.members
 	g.format = state.format
 	g.durableLack.Store(state.lack)

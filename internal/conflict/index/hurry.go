@@ -13,7 +13,7 @@ const keysPerLookUp = 64
 // A read of over batchKeys in one group is taken for a batch.
 const batchKeys = 16
 
-// hurry is for the time in which a new leader reads its marks back, and reads have to look theirs up. People's reads do
+// hurry is for the time in which a replica leads before it has its marks, and reads have to look theirs up. People's reads do
 // not queue. So on a busy node the look-ups would starve the very work that ends them, and then cost the node its groups.
 type hurry struct {
 	// Batches take turns among themselves, so that a person's read waits for none.

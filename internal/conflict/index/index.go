@@ -34,29 +34,30 @@ type Index struct {
 	rollbacks *record.Store
 	merges    func(*pb.Scope) Merges
 
+	keeper *keeper
 	states term.Local[state]
 	// lookingUp holds a token for each read that is looking up marks that found no room. That can go on
 	// for a whole term, and reads do not queue, so they must be kept from taking every core.
 	lookingUp chan struct{}
+	lookedUp  atomic.Uint64
 }
 
 // state is what a group's leader keeps in memory. All of it can be read back from the store, or traced again.
 type state struct {
-	lead  *term.Term
-	over  <-chan struct{}
-	marks *marks.Marks
-	// stored are the rollbacks whose marks this leader has to read back. listed is closed once they are
-	// known, and marksLoaded once they have been read. Their saves wait for that.
+	lead *term.Term
+	over <-chan struct{}
+	kept *kept
+	// stored are the rollbacks that may have had marks when the term began. listed is closed once they are
+	// known, and marksLoaded once the replica has their marks. Their saves wait for that.
 	stored              []string
 	listed, marksLoaded chan struct{}
-	// unloaded are those of them that are still to be read. It is nil until they are known.
-	unloaded atomic.Pointer[[]string]
+	// level says that the replica's marks have had all that earlier leaders wrote. This one's own saves and resolves see to the rest.
+	level atomic.Bool
 	// lookedUp has the saved index of each of those that a read has needed.
 	lookedUp sync.Map
 	// began is the stamp that the group had applied when the term began.
 	began    hlc.Timestamp
 	outdated outdated
-	hurry    *hurry
 	profiles review.Cache
 	heads    review.Heads
 	// goals has what marker.goal has found, by rollback.
@@ -66,17 +67,17 @@ type state struct {
 	overlays sync.Map
 }
 
-// New has the node's reads marked, with markBytes of memory for all the groups that it leads.
-func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *record.Store, terms *term.Runner, markBytes int64) *Index {
-	s, room := &Index{rt: rt, budget: b, rollbacks: rollbacks, lookingUp: make(chan struct{}, b.Slots())}, marks.NewRoom(markBytes)
+// New has the node's reads marked, with markBytes of memory for all its replicas. Run must run beside the host.
+func New(rt *route.Router, host *replica.Host, recs *records.Records, rollbacks *record.Store, terms *term.Runner, markBytes int64) *Index {
+	b := host.Budget
+	s := &Index{rt: rt, budget: b, rollbacks: rollbacks, keeper: newKeeper(host, markBytes), lookingUp: make(chan struct{}, b.Slots())}
 	s.states = term.NewLocal(terms, func(lead *term.Term) *state {
-		st := &state{lead: lead, over: lead.Ctx.Done(), marks: marks.New(room), listed: make(chan struct{}), marksLoaded: make(chan struct{})}
-		st.hurry, st.began = newHurry(b.Slots()), lead.Replica.Store().Applied().Stamp
-		context.AfterFunc(lead.Ctx, st.marks.Close)
+		st := &state{lead: lead, over: lead.Ctx.Done(), kept: s.keeper.of(lead.Replica), listed: make(chan struct{}), marksLoaded: make(chan struct{})}
+		st.began = lead.Replica.Store().Applied().Stamp
 		lead.Go(func() {
 			const what = "reading open conflicts"
 			if terms.Persist(lead.Ctx, what, st.listStored) {
-				terms.Persist(lead.Ctx, what, func() error { return s.loadMarks(st) })
+				terms.Persist(lead.Ctx, what, func() error { return s.takeOverMarks(st) })
 			}
 		})
 		return st
@@ -87,12 +88,11 @@ func New(rt *route.Router, b *budget.Budget, recs *records.Records, rollbacks *r
 
 // MarksFor returns what a real pass tells of its conflicts, in a group that this node leads.
 func (s *Index) MarksFor(lead *term.Term, p *pb.Pass) trace.Marks {
-	return marker{s.states.In(lead), s.budget, p.GetId(), p.GetRepairs()}
+	return marker{s.states.In(lead), p.GetId(), p.GetRepairs()}
 }
 
 type marker struct {
 	*state
-	budget  *budget.Budget
 	id      string
 	repairs bool
 }
@@ -102,7 +102,7 @@ func (m marker) superseded() bool { return !m.repairs && !table.AsBeforeFormat4 
 
 // Expect notes how far a new leader must read the index.
 func (m marker) Expect(ctx context.Context, through hlc.Timestamp) error {
-	if _, err := m.goal(); err != nil { // Set cannot fail, so it must find that known
+	if _, err := m.goal(); err != nil { // so that it is among those that are catching up
 		return err
 	}
 	if err := m.awaitLoaded(ctx); err != nil {
@@ -133,12 +133,15 @@ func (m marker) Saved(ctx context.Context, through hlc.Timestamp) error {
 	if err := m.catchUp(ctx, through); err != nil {
 		return err
 	}
-	return m.notePresent(through)
+	m.kept.current(ctx) // so that no list shows a conflict before reads do
+	return cmp.Or(ctx.Err(), m.notePresent(through))
 }
 
-func (st *state) ended() bool {
+func (st *state) ended() bool { return isClosed(st.over) }
+
+func isClosed(c <-chan struct{}) bool {
 	select {
-	case <-st.over:
+	case <-c:
 		return true
 	default:
 		return false
@@ -156,16 +159,7 @@ func (st *state) await(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
-func (m marker) Set(through hlc.Timestamp, open, closed []string) {
-	if goal, _ := m.goal(); m.superseded() || through < goal {
-		return
-	}
-	m.marks.Set(m.id, through, marks.FiledOpen, open...)
-	m.marks.Set(m.id, through, marks.FiledClosed, closed...)
-}
-
-// Update is replica.Update for a transaction that writes resolves. If that commits it calls mark, even
-// if ctx has ended first, so that no settled key stays marked for want of its caller.
+// Update is replica.Update for a transaction that writes resolves. Before it returns nil, mark has taken their marks off.
 func (s *Index) Update(ctx context.Context, r *replica.Replica, priority replica.Priority, write func(*store.Writer) error, mark func(*marks.Marks)) error {
 	if _, err := s.states.Of(r); err != nil {
 		return err
@@ -188,17 +182,10 @@ func (s *Index) AwaitSettled(ctx context.Context, r *replica.Replica, p *replica
 }
 
 func (s *Index) awaitAndMark(ctx context.Context, r *replica.Replica, p *replica.Proposal, mark func(*marks.Marks)) error {
-	await := func(ctx context.Context) error {
-		err := p.Wait(ctx)
-		// The term may be a later one by now. One that has yet to begin will read the resolves back.
-		if present, ok := s.states.Led(r.ID()); ok && err == nil {
-			mark(present.marks)
-		}
-		return err
-	}
-	err := await(ctx)
-	if st, leads := s.states.Led(r.ID()); leads && err != nil {
-		st.lead.Go(func() { _ = await(st.lead.Ctx) }) // if it fails, so has the term, and the next reads its marks back
+	err := p.Wait(ctx)
+	// The feed does the same, even if ctx has ended, but perhaps only after the caller's next read.
+	if f := s.keeper.of(r).serving.Load(); f != nil && err == nil {
+		mark(f.marks)
 	}
 	return err
 }
@@ -224,24 +211,35 @@ func storedIn(r *replica.Replica) ([]string, error) {
 
 func (st *state) listStored() (err error) {
 	if st.stored, err = storedIn(st.lead.Replica); err == nil {
-		st.unloaded.Store(new(st.stored))
 		close(st.listed)
 	}
 	return err
 }
 
-// loadMarks reads their conflict indexes, and takes off those that turn out to have none.
-func (s *Index) loadMarks(st *state) error {
+// takeOverMarks waits for the replica's marks, and takes the rollbacks that have none off the roster.
+func (s *Index) takeOverMarks(st *state) error {
+	ctx := st.lead.Ctx
+	f := st.kept.current(ctx)
+	for ; f == nil; f = st.kept.current(ctx) {
+		if s.keeper.awaitAttempt(ctx, st.kept); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	st.level.Store(true)
 	job := s.budget.Start(budget.Trace, "")
 	defer job.Pause()
-	closed := map[string]bool{}
-	for i, id := range st.stored {
-		anyOpen, err := loadMarksOf(st, job, id)
-		if err != nil {
+	open, closed := f.marks.Rollbacks(), map[string]bool{}
+	for _, id := range st.stored {
+		if open[id] {
+			continue
+		}
+		index, err := savedIn(st.lead.Replica, id)
+		if err := cmp.Or(err, job.Step(ctx)); err != nil {
 			return err
 		}
-		st.unloaded.Store(new(st.stored[i+1:]))
-		if !anyOpen {
+		if index.through == 0 {
+			st.outdated.set(id, true)
+		} else {
 			closed[id] = true
 		}
 	}
@@ -255,9 +253,10 @@ func (s *Index) loadMarks(st *state) error {
 	return nil
 }
 
-// saved is one real pass's conflict index, as a new leader finds it. It lacks nothing up to whole. The last save
+// saved is one real pass's conflict index, as a replica finds it. It lacks nothing up to whole. The last save
 // was to reach through, and may have been cut short.
 type saved struct {
+	prefix         string
 	rows           table.Space
 	packs          trace.Packs
 	whole, through hlc.Timestamp
@@ -269,7 +268,8 @@ func savedIn(r *replica.Replica, id string) (s saved, err error) {
 	if err != nil {
 		return s, err
 	}
-	s.rows = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: id, Repairs: goal == 0}))
+	s.prefix = table.IndexRows(&pb.Pass{Id: id, Repairs: goal == 0 && !table.AsBeforeFormat4})
+	s.rows = table.SpaceOf(r, s.prefix)
 	if s.whole, err = trace.WholeThrough(s.rows); err == nil && s.whole != 0 {
 		s.through, err = table.ReadVersion(r.Store(), table.IndexList+id)
 	}
@@ -277,29 +277,4 @@ func savedIn(r *replica.Replica, id string) (s saved, err error) {
 		s.packs, err = trace.PacksOf(s.rows)
 	}
 	return s, err
-}
-
-// loadMarksOf reads one conflict index, and the resolves that it may lack.
-func loadMarksOf(st *state, job *budget.Job, id string) (anyOpen bool, err error) {
-	index, err := savedIn(st.lead.Replica, id)
-	if err != nil {
-		return false, err
-	}
-	if index.through == 0 {
-		st.outdated.set(id, true)
-		return true, nil
-	}
-	if err := loadResolves(st, job, id, index.whole); err != nil {
-		return false, err
-	}
-	for history, err := range trace.Listed(index.rows, "", "", trace.Moment{At: index.through}) {
-		if err := cmp.Or(err, st.hurry.step(st.lead.Ctx, job)); err != nil {
-			return false, err
-		}
-		if history.Open(index.through) {
-			st.marks.Set(id, max(index.whole, history.LastChanged()), marks.FiledOpen, history.Key)
-			anyOpen = true
-		}
-	}
-	return anyOpen, nil
 }

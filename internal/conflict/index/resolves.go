@@ -9,33 +9,37 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/conflict/marks"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// loadResolves tells the marks of a rollback's resolves since some moment.
-func loadResolves(st *state, job *budget.Job, id string, since hlc.Timestamp) error {
-	g := st.lead.Replica.Store()
+// loadResolves visits a rollback's resolves since some moment.
+func loadResolves(r *replica.Replica, id string, since hlc.Timestamp, visit func(key string, version hlc.Timestamp), step func() error) error {
+	g := r.Store()
 	after := max(since, g.EvictedUpTo())
 	for c, err := range g.Changes(store.Range{After: after, UpTo: max(after, g.Applied().Stamp)}, store.Term{Field: store.ByRollback, Name: id}) {
-		if err := cmp.Or(err, st.hurry.step(st.lead.Ctx, job)); err != nil {
+		if err := cmp.Or(err, step()); err != nil {
 			return err
 		}
 		if c.Op == change.Resolve {
-			st.marks.Set(id, c.Version, marks.SettledHere, c.Key)
+			visit(c.Key, c.Version)
 		}
 	}
 	if after == since {
 		return nil
 	}
-	for row, err := range table.SpaceOf(st.lead.Replica, table.ResolveRows(id)).Scan("", "") {
-		if err := cmp.Or(err, st.hurry.step(st.lead.Ctx, job)); err != nil {
+	return storedResolves(r, id, since, visit, step)
+}
+
+// storedResolves is loadResolves for those that have rows.
+func storedResolves(r *replica.Replica, id string, since hlc.Timestamp, visit func(key string, version hlc.Timestamp), step func() error) error {
+	for row, err := range table.SpaceOf(r, table.ResolveRows(id)).Scan("", "") {
+		if err := cmp.Or(err, step()); err != nil {
 			return err
 		}
 		if version := table.VersionIn(row.Value); version > since {
-			st.marks.Set(id, version, marks.SettledHere, row.Key)
+			visit(row.Key, version)
 		}
 	}
 	return nil

@@ -12,7 +12,6 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
-	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -80,7 +79,7 @@ func (st *state) catchingUp() (ids []string) {
 	return ids
 }
 
-// catchUp takes the marks from the new index, if a save has brought that far enough.
+// catchUp has every replica take the marks from the new index, if a save has brought that far enough.
 func (m marker) catchUp(ctx context.Context, through hlc.Timestamp) error {
 	if goal, err := m.goal(); err != nil || goal == 0 || !reaches(m.lead.Replica.Store(), through, goal) {
 		return err
@@ -95,10 +94,6 @@ func (m marker) catchUp(ctx context.Context, through hlc.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	job := m.budget.Start(budget.Trace, "")
-	defer job.Pause()
-	if _, err = loadMarksOf(m.state, job, m.id); err == nil {
-		m.goals.Store(m.id, hlc.Timestamp(0))
-	}
-	return err
+	m.goals.Store(m.id, hlc.Timestamp(0))
+	return nil
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Marks is which of a group's keys have an open conflict, in its leader's memory. It follows the
-// conflict indexes, and runs ahead of them for resolves. It is safe for concurrent use.
+// Marks is which of a group's keys have an open conflict, in each replica's memory. It follows the
+// conflict indexes (source.go), and runs ahead of them for resolves. It is safe for concurrent use.
 type Marks struct {
 	mu               sync.RWMutex
 	room, filterRoom share
@@ -29,6 +29,8 @@ type Marks struct {
 	filtered int
 	// spilled has, for each rollback that has run out of room, the open keys that got no mark. It gets no new marks.
 	spilled map[string]bloom.Filter
+	// sharers counts those who hold it besides the first.
+	sharers int
 	closed  bool
 }
 
@@ -36,6 +38,8 @@ type Marks struct {
 type keyHash [2]uint32
 
 func halves(hash uint64) keyHash { return keyHash{uint32(hash), uint32(hash >> 32)} }
+
+func hashOf(key string) keyHash { return halves(xxhash.Sum64String(key)) }
 
 func (h keyHash) whole() uint64 { return uint64(h[0]) | uint64(h[1])<<32 }
 
@@ -66,6 +70,14 @@ const (
 
 // Set records what was true of some keys at a moment, unless something later is known. Few moments should be used for many keys.
 func (m *Marks) Set(id string, asOf hlc.Timestamp, kind Kind, keys ...string) {
+	hashes := make([]keyHash, len(keys))
+	for i, key := range keys {
+		hashes[i] = hashOf(key)
+	}
+	m.set(id, asOf, kind, hashes)
+}
+
+func (m *Marks) set(id string, asOf hlc.Timestamp, kind Kind, keys []keyHash) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
@@ -73,8 +85,7 @@ func (m *Marks) Set(id string, asOf hlc.Timestamp, kind Kind, keys ...string) {
 		return
 	}
 	becomes := map[uint32]uint32{}
-	for _, key := range keys {
-		hash := halves(xxhash.Sum64String(key))
+	for _, hash := range keys {
 		from := m.listOf[hash]
 		was := m.lists.byNumber[from]
 		i, known := was.find(id)
@@ -138,10 +149,24 @@ func (m *Marks) spill(id string, hash keyHash) {
 	m.spilled[id].Add(hash.whole())
 }
 
-// Close gives back all room. Every key is then spilled, so a read that is under way misses no mark.
+// Share adds a holder, for a group that has some of the keys. It reports false if the marks are closed.
+func (m *Marks) Share() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.closed {
+		m.sharers++
+	}
+	return !m.closed
+}
+
+// Close gives back all room, unless another holds the marks too. Every key is then spilled, so a read that is under way misses no mark.
 func (m *Marks) Close() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.sharers > 0 {
+		m.sharers--
+		return
+	}
 	for id := range m.spilled {
 		m.spilled[id] = bloom.Full()
 	}
@@ -160,6 +185,29 @@ func (m *Marks) Any() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.lists.open+len(m.spilled) > 0
+}
+
+// Spilled reports whether some key has found no room.
+func (m *Marks) Spilled() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.spilled) > 0
+}
+
+// Rollbacks returns those that Annotate could name.
+func (m *Marks) Rollbacks() map[string]bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	ids := map[string]bool{}
+	for id := range m.spilled {
+		ids[id] = true
+	}
+	for _, l := range m.lists.byNumber {
+		for _, id := range l.open {
+			ids[id] = true
+		}
+	}
+	return ids
 }
 
 // Annotate fills in OpenConflicts. It returns, by rollback, the records that the caller must still look up.

@@ -5,10 +5,11 @@ import "sync/atomic"
 // keyBytes is what a marked key takes just after its map and the filter have grown.
 const keyBytes = 36
 
-// Room bounds the marks of all the groups that a node leads.
+// Room bounds the marks of all of a node's replicas.
 type Room struct {
 	// filters is for those of the keys that marks has no room for.
 	marks, filters allowance
+	half           int64
 }
 
 // NewRoom returns room of that many bytes.
@@ -16,8 +17,12 @@ func NewRoom(bytes int64) *Room {
 	r := new(Room)
 	r.marks.Store(bytes - bytes/4)
 	r.filters.Store(bytes / 4)
+	r.half = r.marks.Load() / 2
 	return r
 }
+
+// HalfTaken reports whether marks have more than half of their room.
+func (r *Room) HalfTaken() bool { return r.marks.Load() < r.half }
 
 // allowance is the bytes that are left.
 type allowance struct{ atomic.Int64 }

@@ -55,11 +55,21 @@ type Config struct {
 	Frozen bool
 }
 
+// Companion keeps something in memory beside each replica of some shards, which a leader needs. The loop calls it, so it must not wait.
+type Companion interface {
+	// Divided is called for an heir that was made from its parent's store, before it applies anything.
+	Divided(parent, heir *Replica)
+	// Ready reports whether a replica may ask to lead. It can be elected anyway.
+	Ready(*Replica) bool
+}
+
 // Host runs all of a node's replicas.
 type Host struct {
 	Config
 	// FencedSources may be set before Run.
 	FencedSources FencedSources
+	// Companion may be too.
+	Companion Companion
 
 	holding               atomic.Pointer[holding]
 	onLead, onLeadControl []func(context.Context, *Replica)

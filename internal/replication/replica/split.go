@@ -156,7 +156,11 @@ func (h *Host) divide(ctx context.Context, r *Replica, layout *cluster.Layout) e
 	return h.inLoop(ctx, func() {
 		for _, heir := range heirs {
 			if h.Replica(heir.Group) == nil && h.Store.Group(heir.Group) != nil {
-				h.addReplica(heir.Group, nil).startAsHeir()
+				born := h.addReplica(heir.Group, nil)
+				if h.Companion != nil && err == nil {
+					h.Companion.Divided(r, born)
+				}
+				born.startAsHeir()
 			}
 		}
 	})

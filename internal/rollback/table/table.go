@@ -23,6 +23,9 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// IDPrefix begins each rollback's ID, and so its rows.
+const IDPrefix = "rb-"
+
 // PassRows begins all the rows of a pass.
 func PassRows(p *pb.Pass) string {
 	if p.GetDry() {

@@ -98,9 +98,8 @@ func (b *backlog) all(pace func()) iter.Seq2[uint32, *unsaved] {
 	}
 }
 
-// rows yields the backlog's rows in order, each as a name and a value that last until the next. It
-// also gives last each key's newest state.
-func (b *backlog) rows(pace func(), last func(key []byte, now state)) iter.Seq2[[]byte, []byte] {
+// rows yields the backlog's rows in order, each as a name and a value that last until the next.
+func (b *backlog) rows(pace func()) iter.Seq2[[]byte, []byte] {
 	order := make([]radix.Item, 0, b.spans)
 	for offset := range b.all(pace) {
 		order = append(order, radix.Item{Place: offset})
@@ -122,9 +121,6 @@ func (b *backlog) rows(pace func(), last func(key []byte, now state)) iter.Seq2[
 				}
 				if name, value = appendRun(name[:0], value[:0], spans[:n]); !yield(name, value) {
 					return
-				}
-				if n == len(spans) || !bytes.Equal(spans[n].key, spans[0].key) {
-					last(spans[0].key, spans[n-1].state)
 				}
 				spans, order = spans[n:], order[n:]
 			}

@@ -31,7 +31,7 @@ func (p *Part) saveOrHold(ctx context.Context) error {
 		overlay = p.overlay
 	default:
 		overlay.loan = p.loan
-		overlay.rows = slices.Collect(loose(p.backlog.rows(p.pace(ctx), func([]byte, state) {})))
+		overlay.rows = slices.Collect(loose(p.backlog.rows(p.pace(ctx))))
 	}
 	p.publish(overlay)
 	return err

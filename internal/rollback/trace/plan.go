@@ -30,22 +30,18 @@ func (p *Part) adoptPlan(ctx context.Context, own checkpoint, settled hlc.Timest
 // copyPlan can be repeated from any point.
 func (p *Part) copyPlan(ctx context.Context, atCut checkpoint) error {
 	var readErr error
-	marks := marker{Marks: p.Marks, through: atCut.Through}
 	rows := func(yield func(name, value []byte) bool) {
 		var runs runEncoder
 		for h, err := range Histories(p.Plan, "", "", Moment{At: atCut.Through}) {
 			if readErr = cmp.Or(err, p.Pacer.Step(ctx)); readErr != nil || !runs.each(h, yield) {
 				return
 			}
-			if h.Open(atCut.Through) {
-				marks.note([]byte(h.Key), h.at(atCut.Through))
-			}
 		}
 	}
 	// A pack that ended early must not be listed, nor end in a block that the whole one would not have.
 	whole, stop := context.WithCancel(ctx)
 	defer stop()
-	err := p.saveSpans(whole, &marks, 0, int(min(atCut.Targets+atCut.Derived, uint64(p.PackFrom))), func(yield func(name, value []byte) bool) {
+	err := p.saveSpans(whole, 0, atCut.Through, int(min(atCut.Targets+atCut.Derived, uint64(p.PackFrom))), func(yield func(name, value []byte) bool) {
 		if rows(yield); readErr != nil {
 			stop()
 		}

@@ -12,11 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-const (
-	bytesPerSave = 2 << 20
-	// marksAtOnce hold up the group's reads for some tens of microseconds.
-	marksAtOnce = 512
-)
+const bytesPerSave = 2 << 20
 
 // save makes the rows readable up to the watermark. If nothing has changed since the last save it does
 // not write, so that looking at a quiet cluster leaves it quiet, and following costs no commits.
@@ -28,8 +24,7 @@ func (p *Part) save(ctx context.Context) error {
 		p.loan = nil
 	}
 	if p.backlog.spans > 0 {
-		marks := marker{Marks: p.Marks, through: p.progress.Through}
-		if err := p.saveSpans(ctx, &marks, p.saved.Through, p.backlog.spans, p.backlog.rows(p.pace(ctx), marks.note)); err != nil {
+		if err := p.saveSpans(ctx, p.saved.Through, p.progress.Through, p.backlog.spans, p.backlog.rows(p.pace(ctx))); err != nil {
 			return err
 		}
 	}
@@ -60,21 +55,20 @@ func (p *Part) raise(ctx context.Context, row store.Row) error {
 	return p.Rows.Raise(ctx, row)
 }
 
-// saveSpans saves the rows of about that many spans, which are all from one time up to the marker's.
-func (p *Part) saveSpans(ctx context.Context, marks *marker, after hlc.Timestamp, spans int, rows iter.Seq2[[]byte, []byte]) error {
+// saveSpans saves the rows of about that many spans, which are all from one time up to another.
+func (p *Part) saveSpans(ctx context.Context, after, through hlc.Timestamp, spans int, rows iter.Seq2[[]byte, []byte]) error {
 	if p.Pacer.Pause(); p.Marks != nil {
-		if err := p.Marks.Expect(ctx, marks.through); err != nil {
+		if err := p.Marks.Expect(ctx, through); err != nil {
 			return err
 		}
 	}
-	defer marks.flush()
 	if p.SpansSaved != nil {
 		defer p.SpansSaved()
 	}
 	if spans < p.PackFrom || len(p.packs) >= manyPacks && spans < largePack*p.PackFrom {
 		return p.saveRows(ctx, loose(rows))
 	}
-	pack := packName(after, marks.through)
+	pack := packName(after, through)
 	if err := p.saveRows(ctx, packed(pack, rows)); err != nil {
 		return err
 	}
@@ -114,33 +108,4 @@ func (p *Part) saveRows(ctx context.Context, all iter.Seq[store.Row]) error {
 	}
 	p.Pacer.Pause()
 	return cmp.Or(saving.Wait(), err)
-}
-
-// marker passes keys' states on to Marks, if there are any, a few at a time. A mark may so come a little
-// before its spans are saved, but it is true either way.
-type marker struct {
-	Marks
-	through      hlc.Timestamp
-	open, closed []string
-}
-
-// note takes a key's last state.
-func (m *marker) note(key []byte, now state) {
-	switch {
-	case m.Marks == nil:
-	case now.listed() && now.open():
-		m.open = append(m.open, string(key))
-	default:
-		m.closed = append(m.closed, string(key))
-	}
-	if len(m.open)+len(m.closed) == marksAtOnce {
-		m.flush()
-	}
-}
-
-func (m *marker) flush() {
-	if len(m.open)+len(m.closed) > 0 {
-		m.Set(m.through, m.open, m.closed)
-		m.open, m.closed = m.open[:0], m.closed[:0]
-	}
 }

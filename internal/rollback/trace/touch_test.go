@@ -138,7 +138,7 @@ func TestOrdinaryWorkOnARollbacksKeysTouchesNothing(t *testing.T) {
 	saved, held := d.Saved(), w.groupOf("edited").part.table
 	saved.Through = 9
 	d.Skip(saved)
-	if err := d.Advance(t.Context(), 10, true, func() {}); err != nil || !w.open["late"] || w.groupOf("edited").part.table != held {
-		t.Error(cmp.Or(err, fmt.Errorf("the marks are %v, or the keys were read back", w.open)))
+	if err := d.Advance(t.Context(), 10, true, func() {}); err != nil || !w.open()["late"] || w.groupOf("edited").part.table != held {
+		t.Error(cmp.Or(err, fmt.Errorf("the marks are %v, or the keys were read back", w.open())))
 	}
 }

@@ -33,8 +33,8 @@ func checkMarks(t *testing.T, w *world, asOf hlc.Timestamp) {
 			want[h.Key] = true
 		}
 	}
-	if !maps.Equal(w.open, want) {
-		t.Fatalf("as of %d the marks are on %v, want %v", asOf, w.open, want)
+	if got := w.open(); !maps.Equal(got, want) {
+		t.Fatalf("as of %d the marks are on %v, want %v", asOf, got, want)
 	}
 }
 
@@ -363,7 +363,6 @@ func BenchmarkSpread(b *testing.B) {
 					if d := w.saveThrough(b, end); d.Saved().Derived != uint64(keys) {
 						b.Fatalf("%+v", d.Saved())
 					}
-					clear(w.open)
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keys), "ns/key")
 			})

@@ -18,6 +18,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/watch"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -62,12 +63,12 @@ type world struct {
 	intercept func(*group, *pb.StepRequest)
 
 	changesRead, saves, calls int
-	open                      map[string]bool // as the marks have it
+	marks                     *marks.Marks
 }
 
 func newWorld(groups, windowEvents int, seed uint64) *world {
 	w := &world{
-		shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, open: map[string]bool{},
+		shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, marks: marks.New(marks.NewRoom(1 << 40)),
 		roundBytes: min(windowEvents, 1<<20) * usualEventBytes * max(groups, windowsPart), maxBacklogBytes: plenty,
 		memory: &Memory{Keys: plenty, BacklogBytes: 1 << 40, SearchBytes: 1 << 40, WindowBytes: 1 << 40}, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
@@ -80,7 +81,7 @@ func newWorld(groups, windowEvents int, seed uint64) *world {
 
 func (w *world) newGroup(firstShard uint32) *group {
 	w.lastID++
-	return &group{world: w, id: w.lastID, firstShard: firstShard, rows: &rows{world: w}}
+	return &group{world: w, id: w.lastID, firstShard: firstShard, rows: &rows{world: w, source: marks.NewSource(w.marks, "rb", 0)}}
 }
 
 func (w *world) groupOf(key string) *group {
@@ -113,6 +114,9 @@ func (w *world) split(t *testing.T, shard uint32) {
 		if err := cmp.Or(err, Divide(row, 2, heirOf, func(heir int, row store.Row) { heirs[heir].rows.Set(row.Key, row.Value) })); err != nil {
 			t.Fatal(err)
 		}
+	}
+	for _, heir := range heirs {
+		heir.rows.source = parent.rows.source.Inherit()
 	}
 	parent.lose()
 	w.groups = slices.Replace(slices.Clone(w.groups), i, i+1, heirs...)
@@ -198,13 +202,20 @@ func (w *world) Pause() {}
 
 func (w *world) Expect(context.Context, hlc.Timestamp) error { return w.fault() }
 
-func (w *world) Set(_ hlc.Timestamp, open, closed []string) {
-	for _, key := range open {
-		w.open[key] = true
+// open returns the keys that are marked, by what the groups' rows have said.
+func (w *world) open() map[string]bool {
+	var records []*recantpb.Record
+	for key := range w.versions {
+		records = append(records, &recantpb.Record{Key: key})
 	}
-	for _, key := range closed {
-		delete(w.open, key)
+	w.marks.Annotate(records)
+	open := map[string]bool{}
+	for _, r := range records {
+		if len(r.OpenConflicts) > 0 {
+			open[r.Key] = true
+		}
 	}
+	return open
 }
 
 func (w *world) Groups() Groups {
@@ -377,6 +388,9 @@ type rows struct {
 	btree.Map[string, []byte]
 	world *world
 	full  bool
+	// source, in a group, follows them.
+	source *marks.Source
+	reader SavedReader
 }
 
 func (r *rows) Scan(prefix, from string) iter.Seq2[store.Row, error] {
@@ -397,9 +411,20 @@ func (r *rows) Save(_ context.Context, rows []store.Row) error {
 	for i, row := range rows {
 		if err == nil || (i+r.world.saves)%2 == 0 {
 			r.Set(row.Key, row.Value)
+			r.follow(row)
 		}
 	}
 	return err
+}
+
+func (r *rows) follow(row store.Row) {
+	if r.source != nil {
+		whole, err := r.reader.Read(row, r.source.Span)
+		if err != nil {
+			panic(err)
+		}
+		r.source.Reach(whole, func() {})
+	}
 }
 
 func (r *rows) Raise(ctx context.Context, row store.Row) error {

@@ -9,6 +9,7 @@ docs/drill.md lists the conditions and the figures. The status is 1 after a wron
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -32,6 +33,7 @@ ONE_NODE, ONE_ZONE = [4], [1, 4, 7]
 # A node's ports follow its first, which is for HTTP.
 GRPC, PEER, PPROF, ECHO, PORTS_PER_NODE = 1, 2, 3, 4, 10
 SHORTEST_FREEZE_S, LONGEST_FREEZE_S = 0.010, 0.050
+COUNTERS = ("elections_won_total", "mark_lookups_total", "batch_wait_seconds_total", "batch_held_seconds_total")
 ECHO_PROGRAM = """
 import socket, sys
 with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as port:
@@ -106,15 +108,16 @@ class Cluster:
             return {}
         return {name: float(value) for name, _, value in rows}
 
-    def cpu_seconds(self, node: int) -> float:
+    def cpu_seconds(self, node: int) -> float | None:
         try:
             after_name = Path(f"/proc/{self.nodes[node].pid}/stat").read_text().rpartition(")")[2].split()
         except (KeyError, OSError):
-            return 0
+            return None
         return (int(after_name[11]) + int(after_name[12])) / os.sysconf("SC_CLK_TCK")
 
     def await_even_leaders(self) -> None:
-        for _ in range(300):
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline:
             led = [self.metrics(i).get("recant_shards_led", 0) for i in self.founders]
             if min(led) > 0.8 * max(led):
                 return
@@ -125,9 +128,9 @@ class Cluster:
 @dataclass
 class Sample:
     second: float
-    cpu_seconds: list[float]
     shards_led: list[int]
-    elections: list[int]
+    # These have each node's count, or None if it did not answer.
+    counts: dict[str, list[float | None]]
 
 
 class Weather:
@@ -140,7 +143,7 @@ class Weather:
         self.echo_ms: list[float] = []
         self.errors: list[Exception] = []
         tasks = [self.sample, self.time_echoes, *CONDITIONS[args.condition](self)]
-        self.threads = [threading.Thread(target=self.guard, args=[task]) for task in tasks]
+        self.threads = [threading.Thread(target=self.guard, args=[task], daemon=True) for task in tasks]
         for thread in self.threads:
             thread.start()
 
@@ -204,8 +207,8 @@ class Weather:
         while self.reach(2 * len(self.samples)):
             second, cpu = self.second(), [self.cluster.cpu_seconds(i) for i in range(NODES)]
             metrics = [self.cluster.metrics(i) for i in range(NODES)]
-            led, won = ([int(m.get(name, 0)) for m in metrics] for name in ("recant_shards_led", "recant_elections_won_total"))
-            self.samples.append(Sample(second, cpu, led, won))
+            counts = {name: [m.get(f"recant_{name}") for m in metrics] for name in COUNTERS}
+            self.samples.append(Sample(second, [int(m.get("recant_shards_led", 0)) for m in metrics], counts | {"cpu_seconds": cpu}))
 
     def time_echoes(self) -> None:
         """Send at random moments, whatever has been answered, so that a freeze counts for as long as it lasts."""
@@ -235,31 +238,39 @@ CONDITIONS: dict[str, Callable[[Weather], list[Callable[[], None]]]] = {
 }
 
 
+def growth(samples: list[Sample], name: str) -> list[float]:
+    """Return how much a counter rose on each node. One that falls has begun again from zero."""
+    counts = ([count for s in samples if (count := s.counts[name][node]) is not None] for node in range(NODES))
+    return [sum(b - a if b >= a else b for a, b in itertools.pairwise(own)) for own in counts]
+
+
 def stretch(series: list[Json], samples: list[Sample], begin: float, end: float) -> Json:
     """Sum up some seconds. The waits are the staff's p99s, in ms."""
     seconds, seen = series[int(begin) : int(end)], [s for s in samples if begin <= s.second < end]
     if not seconds or len(seen) < 2:
         return {}
-    first, last = seen[0], seen[-1]
+
+    def percent(name: str) -> list[int]:
+        return [round(100 * taken / (seen[-1].second - seen[0].second)) for taken in growth(seen, name)]
+
     return {
         "changes_per_s": round(statistics.mean(s["changes"] for s in seconds)),
         "dropped": sum(s["dropped"] for s in seconds),
         "saves_median_second": round(statistics.median(s["staff_p99_ms"] for s in seconds)),
         "saves_worst_second": round(max(s["staff_p99_ms"] for s in seconds)),
         "reads_worst_second": round(max(s["staff_read_p99_ms"] for s in seconds)),
-        "shards_led": last.shards_led,
-        "busy_percent": [max(0, round(100 * (b - a) / (last.second - first.second))) for a, b in zip(first.cpu_seconds, last.cpu_seconds)],
+        "shards_led": seen[-1].shards_led,
+        "busy_percent": percent("cpu_seconds"),
+        "batches_waited_percent": percent("batch_wait_seconds_total"),
+        "batches_held_percent": percent("batch_held_seconds_total"),
     }
 
 
 def summary(args: argparse.Namespace, report: Json, weather: Weather) -> Json:
     series, samples = report["series"], weather.samples
-    elections = 0
-    for node in range(NODES):
-        counts = [s.elections[node] for s in samples if s.elections[node] or s is samples[0]]
-        elections += sum(b - a if b >= a else b for a, b in zip(counts, counts[1:]))  # a restart counts from zero
     whole = {name: round(report[name]) for name in ("changes_per_s", "dropped", "staff_p99_ms", "staff_read_p99_ms", "job_chunk_p99_ms", "audit_p99_ms")}
-    whole |= {"undo_s": round(report["undo_s"], 1), "elections": elections, "violations": report["violations"]}
+    whole |= {"undo_s": round(report["undo_s"], 1), "violations": report["violations"], "missed_gates": sum(not gate["held"] for gate in report["gates"])}
+    whole |= {name: round(sum(growth(samples, f"{name}_total"))) for name in ("elections_won", "mark_lookups")}
     whole |= {"echo_p99_ms": round(statistics.quantiles(weather.echo_ms, n=100)[-1]), "drill_lag_p99_ms": round(report["drill_lag_p99_ms"])}
     if args.condition in ("healthy", "noisy2", "noisy10"):
         return {"whole": whole, "throughout": stretch(series, samples, 0, len(series))}
@@ -295,6 +306,11 @@ def run(args: argparse.Namespace, drill_options: list[str], folder: Path) -> Jso
     return summary(args, result, weather)
 
 
+def terminate(*_: object) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # a second would cut short the stopping of the nodes
+    sys.exit(2)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("recant", type=lambda name: shutil.which(name) or parser.error(f"{name} is not a program"))
@@ -317,7 +333,7 @@ def main() -> int:
         parser.error(f"the nodes need {NODES} cores and the drill more, and there are {len(args.cores)}")
     os.sched_setaffinity(0, args.cores[NODES:])
     sys.setswitchinterval(0.0005)  # a freeze must end on time while another thread computes
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    signal.signal(signal.SIGTERM, terminate)
 
     with tempfile.TemporaryDirectory(prefix="weather-", dir=args.dir) as name:
         folder = Path(name).resolve()

@@ -37,6 +37,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [two-formats](two-formats.md) | Writing only two formats, `--upgrade`, and the tokens that could not be traced |
 | [reads-that-agree](reads-that-agree.md) | Making one call's records causally consistent, cheaply |
 | [failover](failover.md) | Replacing a killed, silent or slow leader, and returning without a stall |
+| [even-leaders](even-leaders.md) | Spreading the groups that a lost node led |
+| [kept-marks](kept-marks.md) | The marks of conflicts on every replica |
 | [catching-up](catching-up.md) | Serving a follower from the log on disk |
 | [healing](healing.md) | Voting before history has arrived |
 | [splitting](splitting.md) | Splitting groups while they serve |

@@ -49,7 +49,8 @@ func testGRPCAgrees(c caller) {
 	c.put(y, object{"value": 1, "reads": []ref{bad.ref()}}).ok()
 
 	ctx, stub := c.dial(1)
-	created, err := stub.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: &pb.Selector{Actors: []string{c.name("job")}, AllTime: true}, Reason: "a test"})
+	created, err := stub.CreateRollback(metadata.AppendToOutgoingContext(ctx, pb.AnyHeader, "keys"),
+		&pb.CreateRollbackRequest{Select: &pb.Selector{Actors: []string{c.name("job")}, AllTime: true}, Reason: "a test"})
 	must(c.T, err)
 	c.await(created.Id, "complete")
 	list, err := stub.ListConflicts(ctx, &pb.ListConflictsRequest{Id: created.Id})

@@ -91,7 +91,8 @@ func testTimes(c caller) {
 		must(c.T, tokenErr) // a causal token is not a time that someone typed
 		_, readErr := stub.Read(ctx, &pb.ReadRequest{Keys: []string{key}, AsOf: uint64(unix)})
 		_, auditErr := stub.Audit(ctx, &pb.AuditRequest{Actors: []string{job}, To: uint64(unix)})
-		_, undoErr := stub.CreateRollback(ctx, &pb.CreateRollbackRequest{Select: &pb.Selector{Actors: []string{job}, From: uint64(unix)}})
+		_, undoErr := stub.CreateRollback(metadata.AppendToOutgoingContext(ctx, pb.AnyHeader, "keys"),
+			&pb.CreateRollbackRequest{Select: &pb.Selector{Actors: []string{job}, From: uint64(unix)}})
 		for _, err := range []error{readErr, auditErr, undoErr} {
 			if err == nil || !strings.Contains(err.Error(), "ambiguous") {
 				c.Errorf("gRPC answers the time %d with %v", unix, err)

@@ -127,7 +127,7 @@ func withToken(ctx context.Context, token string) context.Context {
 	if token == "" {
 		return ctx
 	}
-	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token, pb.AnyHeader, "actors,keys,fields")
 }
 
 func methodOf(req proto.Message) string {

@@ -60,6 +60,7 @@ def counters() -> dict[str, float]:
         "stalled_cpu": stalled_seconds("cpu"),
         "stalled_disk": stalled_seconds("io"),
         "reads": sum(int(row[3]) for row in disks),
+        "read_wait": sum(int(row[6]) for row in disks) / 1000,
         "read_mb": sum(int(row[5]) for row in disks) * SECTOR_MB,
         "written_mb": sum(int(row[9]) for row in disks) * SECTOR_MB,
         "received_mb": int(link[1]) / 1e6,

@@ -83,7 +83,7 @@ def describe_time(machines: list[Machine], tunnel: str, begin: float, end: float
     sending = of("interrupts", tunnel)
     parts = {"computing": of("cores") - sending, "sending": sending, "disk": of("disk_wait"), "withheld": of("withheld"), "idle": of("idle")}
     shares = ", ".join(f"{name} {cores / (sum(parts.values()) or 1):.0%}" for name, cores in parts.items())
-    counts = ", ".join(f"{name} {of(name) / len(machines):.1f}" for name in ("sent_mb", "received_mb", "written_mb", "read_mb", "reads"))
+    counts = ", ".join(f"{name} {of(name) / len(machines):.1f}" for name in ("sent_mb", "received_mb", "written_mb", "read_mb", "reads", "read_wait"))
     trips = [trip for m in machines for line in within(m.meter, begin, end) for trip in line["trips_ms"]] or [0]
     return f"{shares}; {of('cores') * (end - begin):,.0f} core-seconds; {counts}; round trip {quantile(trips, 0.5)} ms, p99 {quantile(trips, 0.99)}"
 

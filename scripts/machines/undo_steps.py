@@ -83,14 +83,14 @@ def main() -> None:
     def during(what: str, begin: float, end: float) -> list[Note]:
         return [note for note in of[what] if begin <= note.at <= end]
 
-    steps = [note for note in notes if note.what not in ("part", "call", "deciding", "query")]
-    for (what, _), run in itertools.groupby(steps, lambda note: (note.what, note.fields.get("dry"))):
+    steps = [note for note in notes if note.what not in ("part", "call", "open", "deciding", "query")]
+    for (what, *_), run in itertools.groupby(steps, lambda note: (note.what, note.fields.get("dry"), note.what == "search" and note.at)):
         first, *_ = same = list(run)
         end = same[-1].end
         print(f"{first.at:.2f} {end - first.at:8.2f} s: {len(same)} {what} on {first.node}, in {sum(note.took for note in same):.2f} s; the first has {first.fields}")
         if what == "decide" and (groups := by_group(during("deciding", first.at - 1, end))):
             print(f"    {describe_groups(groups)}")
-        elif what in ("open", "search", "window"):
+        elif what in ("search", "window"):
             print(*describe_turns([call for call in during("call", first.at, end) if call.node == first.node], parts), sep="\n")
     queries = of["query"]
     starts = [i for i, query in enumerate(queries) if i == 0 or query.at - queries[i - 1].at > PAUSE]

@@ -103,19 +103,16 @@ func (d *drill) readBack(ctx context.Context) error {
 		history = fmt.Sprintf("all changes since the mix began, and the earlier ones of one record in %d", d.sampleEvery())
 	}
 	d.story.say("Work stops. Reading back every conflict, every record and %s", history)
-	if err := d.logExports(ctx); err != nil {
-		return err
-	}
-	for _, u := range d.undos {
-		if err := d.readReport(ctx, u); err != nil {
+	// The lead reads the reports alone, a page at a time, so the parts do not wait for that.
+	both, bothCtx := errgroup.WithContext(ctx)
+	both.Go(func() error { return d.logReports(bothCtx) })
+	both.Go(func() error {
+		return d.eachChunk(bothCtx, "reading records", func(ctx context.Context, keys []check.Key) error {
+			_, err := d.mix.jobs.getMany(ctx, keys)
 			return err
-		}
-	}
-	err := d.eachChunk(ctx, "reading records", func(ctx context.Context, keys []check.Key) error {
-		_, err := d.mix.jobs.getMany(ctx, keys)
-		return err
+		})
 	})
-	if err != nil {
+	if err := both.Wait(); err != nil {
 		return err
 	}
 	if d.History == 0 {
@@ -125,6 +122,19 @@ func (d *drill) readBack(ctx context.Context) error {
 		return err
 	}
 	return d.readHistory(ctx, d.pastEnd+1)
+}
+
+// logReports gives each part's log what the exports and the rollbacks say of its records.
+func (d *drill) logReports(ctx context.Context) error {
+	if err := d.logExports(ctx); err != nil {
+		return err
+	}
+	for _, u := range d.undos {
+		if err := d.readReport(ctx, u); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *drill) readHistory(ctx context.Context, from check.Version) error {

@@ -19,7 +19,7 @@ EVERY = 2
 STACKS_EVERY = 3
 METRICS = re.compile(
     r"^(?:recant_)?((?:items|refusals|elections_won|changes_hashed)_total|shards_led|stored_bytes|apply_lag_seconds"
-    r"|(?:log_sync|request)_seconds_(?:sum|count)|background\w+|process_resident_memory_bytes)(\{.*\})? (\S+)$",
+    r"|batch_\w+|(?:log_sync|request)_seconds_(?:sum|count)|background\w+|process_resident_memory_bytes)(\{.*\})? (\S+)$",
     re.MULTILINE,
 )
 OWN_FRAME = re.compile(r"\t\S*/recant/(?:\S*/)?(\S+)\+0x")

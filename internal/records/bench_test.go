@@ -161,9 +161,9 @@ func (w *workbench) read(calls ...[]int) {
 		for _, keys := range keys {
 			var scratch Scratch
 			batch := g.Batch(keys)
-			if missing := batch.Missing(0); missing != nil {
-				g.Prefetch(missing)
-			}
+			var wave store.Wave
+			wave.ToRead(batch)
+			wave.Read()
 			for i := range keys {
 				_, err := batch.Newest((&projector{room: scratch.room}).keep, i)
 				w.check(err)
@@ -216,11 +216,13 @@ func (w *workbench) write(actor string, items []int) {
 	w.timed(judging, func() {
 		g := w.replicas[0]
 		batch := g.Batch(keys)
+		var wave store.Wave
 		if len(keys) == 1 {
-			batch.Missing(0)
+			wave.ToRead(batch)
 			g.PrefetchRevisions(keys)
-		} else if cold := batch.ColdToWrite(); cold != nil {
-			cold()
+		} else {
+			wave.ToWrite(batch)
+			wave.Read()
 		}
 		w.writer.Begin(w.now)
 		j := newJudge(w.writer, "service", &Outcomes{writer: w.writer, group: g, clock: clock})

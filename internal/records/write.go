@@ -166,33 +166,42 @@ type writeRest = route.Rest[*recantpb.WriteResponse]
 // only once the transaction commits: until then, what it was judged against is not certain.
 func (s *Records) startWrite(ctx context.Context, r *replica.Replica, req *wire.Writes) writeRest {
 	s.budget.NoteWrites(len(req.Writes))
-	keys, actor := keysOf(req), req.Writes[len(req.Writes)-1].Actor
+	keys := keysOf(req)
 	batch := r.Store().Batch(keys)
 	// Each path reads ahead, so that the lock is not held while the disk works.
+	var wave store.Wave
 	if req.Bulk || s.rewrites.greedy(req.Subject) {
-		ctx := budget.InLane(ctx, budget.Lane{Caller: budget.CallerFor(req.Subject, actor)})
+		ctx := inLaneOfWrites(ctx, req)
 		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
-			return s.propose(ctx, r, req, batch, bulkPriority(req, keys), func() {
-				if cold := batch.ColdToWrite(); cold != nil {
-					s.budget.Aside(cold)
+			return s.propose(ctx, r, req, batch, bulkPriority(req), func() {
+				if wave.ToWrite(batch); !wave.Empty() {
+					s.budget.Aside(wave.Read)
 				}
 			}).Run()
 		}}
 	}
-	prefetch := func(missing []string) {
-		s.prefetch(r.Store(), missing, false)
+	prefetch := func() {
+		wave.ReadFirst()
 		r.Store().PrefetchRevisions(keys)
 	}
-	if missing := batch.Missing(0); missing != nil {
+	if wave.ToRead(batch); !wave.Empty() {
 		return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
-			return s.propose(ctx, r, req, batch, replica.Foreground, func() { prefetch(missing) }).Run()
+			return s.propose(ctx, r, req, batch, replica.Foreground, prefetch).Run()
 		}}
 	}
-	return s.propose(ctx, r, req, batch, replica.Foreground, func() { prefetch(nil) })
+	return s.propose(ctx, r, req, batch, replica.Foreground, prefetch)
+}
+
+func inLaneOfWrites(ctx context.Context, req *wire.Writes) context.Context {
+	return budget.InLane(ctx, budget.Lane{Caller: budget.CallerFor(req.Subject, req.Writes[len(req.Writes)-1].Actor)})
+}
+
+func keyCount(req *wire.Writes) int {
+	return max(len(req.Writes), (&recantpb.TransactBatch{Transactions: req.Transactions}).Items())
 }
 
 func keysOf(req *wire.Writes) []string {
-	keys := make([]string, 0, max(len(req.Writes), (&recantpb.TransactBatch{Transactions: req.Transactions}).Items()))
+	keys := make([]string, 0, keyCount(req))
 	for i, write := range req.Writes {
 		if req.Transactions == nil {
 			keys = append(keys, write.Key)
@@ -236,8 +245,8 @@ func (s *Records) checkKey(r *replica.Replica, w *store.Writer, key string) erro
 // scatteredKeys cost less than the messages and syncs that would carry them alone.
 const scatteredKeys = 16
 
-func bulkPriority(req *wire.Writes, keys []string) replica.Priority {
-	if req.Bulk && len(keys) <= scatteredKeys {
+func bulkPriority(req *wire.Writes) replica.Priority {
+	if req.Bulk && keyCount(req) <= scatteredKeys {
 		return replica.Scattered
 	}
 	return replica.Bulk

@@ -95,9 +95,9 @@ func (h *Hub) prefetch(g *store.Group, steps []*txnpb.Step) {
 	}
 	h.host.Budget.NoteWrites(len(keys))
 	for some := range slices.Chunk(keys, store.PrefetchBatch) {
-		if cold := g.Batch(some).ColdToWrite(); cold != nil {
-			cold()
-		}
+		var wave store.Wave
+		wave.ToWrite(g.Batch(some))
+		wave.Read()
 	}
 }
 

@@ -61,31 +61,49 @@ func (m *Method[Req, Resp]) runHere(ctx context.Context, tasks []*task[Req, Resp
 		ctx, cancel = m.router.host.UntilStuck(ctx)
 		defer cancel()
 	}
-	var apart []*task[Req, Resp]
+	var apart, joined []*task[Req, Resp]
 	for _, t := range tasks {
-		if t.replica = m.router.host.Replica(t.group); t.replica == nil {
-			t.rest = Failed[Resp](m.router.whyAbsent(t.group))
-		} else if m.mode&AnyReplica == 0 && (t.replica.Leader() != m.router.host.Self || t.replica.Sealed()) {
-			t.rest = Failed[Resp](replica.ErrNotLeader)
-		} else if m.mode&AnyReplica == 0 && m.router.host.Stuck() {
-			t.rest = Failed[Resp](errStuck)
-		} else if err := cmp.Or(t.replica.Store().Disowned(), m.router.withheld(t.replica, m.name)); err != nil {
+		t.replica = m.router.host.Replica(t.group)
+		switch err := m.whyNotHere(t); {
+		case err != nil:
 			t.rest = Failed[Resp](err)
-		} else if m.mode&AnyReplica != 0 && m.router.host.Store.Stalled() { // a read that has begun cannot be given up
-			t.rest = Failed[Resp](errStalled)
-		} else {
+		case m.itemsToJoin(t, len(tasks)) > 0:
+			t.rest, joined = Rest[Resp]{}, append(joined, t)
+		default:
 			t.rest = m.start(ctx, t.replica, t.req)
 		}
 		if t.rest.Apart {
 			apart = append(apart, t)
 		}
 	}
-	inParallel(apart, m.finishHere)
+	if joined == nil {
+		inParallel(apart, m.finishHere)
+	} else {
+		m.runBeside(ctx, apart, joined)
+	}
 	for _, t := range tasks {
 		if !t.rest.Apart {
 			m.finishHere(t)
 		}
 	}
+}
+
+// whyNotHere returns nil if a task may start on this node.
+func (m *Method[Req, Resp]) whyNotHere(t *task[Req, Resp]) error {
+	host, needsLeader := m.router.host, m.mode&AnyReplica == 0
+	switch {
+	case t.replica == nil:
+		return m.router.whyAbsent(t.group)
+	case needsLeader && (t.replica.Leader() != host.Self || t.replica.Sealed()):
+		return replica.ErrNotLeader
+	case needsLeader && host.Stuck():
+		return errStuck
+	}
+	err := cmp.Or(t.replica.Store().Disowned(), m.router.withheld(t.replica, m.name))
+	if err == nil && !needsLeader && host.Store.Stalled() { // a read that has begun cannot be given up
+		return errStalled
+	}
+	return err
 }
 
 func (m *Method[Req, Resp]) finishHere(t *task[Req, Resp]) {

@@ -59,10 +59,12 @@ type Method[Req, Resp Message] struct {
 	name   string
 	mode   Mode
 	start  func(context.Context, *replica.Replica, Req) Rest[Resp]
-	brief  func(Req) bool
-	need   func(Req) Need
-	shared func(Req) bool
-	keys   func(Req) []string
+	// together takes its place for small parts.
+	together together[Req, Resp]
+	brief    func(Req) bool
+	need     func(Req) Need
+	shared   func(Req) bool
+	keys     func(Req) []string
 	// takesLayout says that a reply counts only once this node has the layout of the one that gave it.
 	takesLayout bool
 	// A call through a relay takes longer, so each kind has its own pace.

@@ -18,8 +18,11 @@ type Rest[Resp any] struct {
 }
 
 // Failed is the rest of a handler that could not start.
-func Failed[Resp any](err error) Rest[Resp] {
-	return Rest[Resp]{Run: func() (none Resp, _ error) { return none, err }}
+func Failed[Resp any](err error) Rest[Resp] { return Done(*new(Resp), err) }
+
+// Done is the rest of a handler that has its result already.
+func Done[Resp any](resp Resp, err error) Rest[Resp] {
+	return Rest[Resp]{Run: func() (Resp, error) { return resp, err }}
 }
 
 // RegisterInSteps is Register for a handler in two steps. The other groups of the call wait while start runs.

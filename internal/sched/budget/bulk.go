@@ -38,6 +38,9 @@ func AsOneCall(ctx context.Context, began time.Time) context.Context {
 // Bulk runs up to about a millisecond's work for a job's batch, in its turn. If too many wait already, the
 // newest of the longest lane is refused with the code "overloaded".
 func (b *Budget) Bulk(ctx context.Context, work func() error) error {
+	if hasTurn(ctx) {
+		return work()
+	}
 	b.NoteTraffic()
 	j := b.Start(batch, "")
 	j.lane, _ = ctx.Value(laneKey{}).(Lane)

@@ -12,8 +12,6 @@ import (
 const (
 	// depthPerCore reads in flight give a core about as many values as it can use, even from a disk that takes a millisecond.
 	depthPerCore, leastDepth = 12, 24
-	// A batch asks for waveDepth at a time, so that the disk has another's while it takes in its own.
-	waveDepth = leastDepth / 2
 	// A read counts once more for each weightBytes, which take the disk about as long as another read.
 	weightBytes = 32 << 10
 	// fewReads or fewer never wait, as their caller may hold a lock.
@@ -21,8 +19,11 @@ const (
 )
 
 var (
-	depth    = int64(max(depthPerCore*runtime.NumCPU(), leastDepth))
-	inFlight = semaphore.NewWeighted(depth)
+	depth = int64(max(depthPerCore*runtime.NumCPU(), leastDepth))
+	// A batch asks for waveDepth at a time, so that the disk has another's while it takes in its own. Each
+	// request to the system costs as much as several reads, and a person's read may wait behind one.
+	waveDepth = min(depth/2, leastDepth)
+	inFlight  = semaphore.NewWeighted(depth)
 )
 
 // readInTurns is readDirectly, within the bound on all reads in flight. So many as are exempt pass it.

@@ -14,8 +14,8 @@ import (
 // A gap of up to bridgeBytes is read too, which costs less than another request to the disk.
 const bridgeBytes = 8 << 10
 
-// usualRuns is room for one group's part of a batch.
-const usualRuns = 32
+// usualRuns is room for one node's part of a batch.
+const usualRuns = 64
 
 // Visitor is given a record, which lasts until it returns.
 type Visitor func(version hlc.Timestamp, record []byte)
@@ -26,37 +26,53 @@ type run struct {
 	size        *size
 	first, last int
 	wanted      []hlc.Timestamp
+	visitor     Visitor
 	wasRead     bool
 }
 
-// Read visits the records that it has of some ascending versions, in any order. It asks for them all at
-// once, and for neighbours together. With bypass it reads past the system's cache.
+// Wanted is some ascending versions of one Dir. With Bypass they are read past the system's cache.
+type Wanted struct {
+	Dir      *Dir
+	Versions []hlc.Timestamp
+	Bypass   bool
+	Visit    Visitor
+}
+
+// Read is ReadAll for one Dir, and for work that can wait.
 func (d *Dir) Read(versions []hlc.Timestamp, bypass bool, visit Visitor) {
-	d.read(direct.ReadAll, versions, bypass, visit)
+	ReadAll(direct.ReadAll, []Wanted{{d, versions, bypass, visit}})
 }
 
-// ReadFirst is Read for people, as direct.ReadFirst is.
-func (d *Dir) ReadFirst(versions []hlc.Timestamp, bypass bool, visit Visitor) {
-	d.read(direct.ReadFirst, versions, bypass, visit)
-}
-
-func (d *Dir) read(readAll func([]direct.Range, direct.Visitor), versions []hlc.Timestamp, bypass bool, visit Visitor) {
-	runs, ranges := make([]run, 0, min(len(versions), usualRuns)), make([]direct.Range, 0, min(len(versions), usualRuns))
-	for l := d.list.Load(); len(versions) > 0; {
-		p, count := l.find(versions[0]), 1
-		if p != nil && !p.file.forged.Load() && p.file.acquire() {
-			defer p.file.release()
-			count = sort.Search(len(versions), func(i int) bool { return versions[i] > p.upTo })
-			if h, s := p.file.load(); h != nil {
-				runs = appendRuns(runs, p.file, s, versions[:count])
-				for _, r := range runs[len(ranges):] {
-					ranges = append(ranges, r.rangeIn(h, bypass))
+// ReadAll visits the records that there are of the wanted versions, in any order. It asks for them all at once, and for neighbours together.
+func ReadAll(readAll direct.Reader, wanted []Wanted) {
+	count := 0
+	for _, w := range wanted {
+		count += len(w.Versions)
+	}
+	runs, ranges := make([]run, 0, min(count, usualRuns)), make([]direct.Range, 0, min(count, usualRuns))
+	held := make([]*file, 0, usualRuns)
+	defer func() {
+		for _, f := range held {
+			f.release()
+		}
+	}()
+	for _, w := range wanted {
+		for l, versions := w.Dir.list.Load(), w.Versions; len(versions) > 0; {
+			p, count := l.find(versions[0]), 1
+			if p != nil && !p.file.forged.Load() && p.file.acquire() {
+				held = append(held, p.file)
+				count = sort.Search(len(versions), func(i int) bool { return versions[i] > p.upTo })
+				if h, s := p.file.load(); h != nil {
+					runs = appendRuns(runs, p.file, s, versions[:count])
+					for i := len(ranges); i < len(runs); i++ {
+						runs[i].visitor, ranges = w.Visit, append(ranges, runs[i].rangeIn(h, w.Bypass))
+					}
 				}
 			}
+			versions = versions[count:]
 		}
-		versions = versions[count:]
 	}
-	readAll(ranges, func(i int, data []byte) { runs[i].visit(data, visit) })
+	readAll(ranges, func(i int, data []byte) { runs[i].visit(data) })
 	for i := range runs {
 		if !runs[i].wasRead {
 			runs[i].file.bad.Store(true)
@@ -65,12 +81,13 @@ func (d *Dir) read(readAll func([]direct.Range, direct.Visitor), versions []hlc.
 }
 
 func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {
+	before := len(runs) // those have other versions, even if they are of the same file
 	for i, version := range versions {
 		block := sort.Search(s.blocks, func(b int) bool { return s.index.first(b) > version }) - 1
 		if block < 0 {
 			continue
 		}
-		if n := len(runs) - 1; n >= 0 && runs[n].file == f && runs[n].reaches(block) {
+		if n := len(runs) - 1; n >= before && runs[n].reaches(block) {
 			runs[n].last, runs[n].wanted = block, versions[i-len(runs[n].wanted):i+1]
 		} else {
 			runs = append(runs, run{file: f, size: s, first: block, last: block, wanted: versions[i : i+1]})
@@ -98,7 +115,7 @@ func (h *handles) rangeOf(offset, end int64, bypass bool) direct.Range {
 }
 
 // visit passes on the wanted records in the run's bytes. It does not look at the blocks in between.
-func (r *run) visit(data []byte, visit Visitor) {
+func (r *run) visit(data []byte) {
 	r.wasRead = true
 	x, wanted := r.size.index, r.wanted
 	start := x.offset(r.first)
@@ -109,7 +126,7 @@ func (r *run) visit(data []byte, visit Visitor) {
 		}
 		sound := count == 0 || eachInBlock(data[x.offset(block)-start:r.size.endOf(block)-start], func(version hlc.Timestamp, record []byte) {
 			if _, has := slices.BinarySearch(wanted[:count], version); has {
-				visit(version, record)
+				r.visitor(version, record)
 			}
 		})
 		if !sound {

@@ -17,6 +17,8 @@ type kit struct {
 	skips []hlc.Timestamp
 	// records are the change record, the chain of revisions, and the copy if the chain ends in one.
 	records []kitRecord
+	// named is the version of the copy, if that was left in history. It is not among the records.
+	named   hlc.Timestamp
 	encoded []byte
 }
 
@@ -26,7 +28,7 @@ type kitRecord struct {
 	record  []byte
 }
 
-func (b *kit) clear() { b.version, b.skips, b.records = 0, b.skips[:0], b.records[:0] }
+func (b *kit) clear() { b.version, b.named, b.skips, b.records = 0, 0, b.skips[:0], b.records[:0] }
 
 // decode reads b.encoded, and reports whether that is well formed. If not, b holds nothing.
 func (b *kit) decode(version hlc.Timestamp) bool {
@@ -38,7 +40,11 @@ func (b *kit) decode(version hlc.Timestamp) bool {
 		b.skips = append(b.skips, at)
 	}
 	for r.More() {
-		b.records = append(b.records, kitRecord{int(r.Byte()), version - hlc.Timestamp(r.Uvarint()), r.Bytes()})
+		if held := (kitRecord{int(r.Byte()), version - hlc.Timestamp(r.Uvarint()), r.Bytes()}); held.column == copyColumn && len(held.record) == 0 {
+			b.named = held.version
+		} else {
+			b.records = append(b.records, held)
+		}
 	}
 	if !r.Done() {
 		b.clear()
@@ -59,7 +65,7 @@ func (b *kit) find(column int, version hlc.Timestamp) []byte {
 }
 
 // appendKit encodes an applied version's kit. It takes what it can from the kit that is open.
-func (r *reader) appendKit(dst []byte, version hlc.Timestamp) (_ []byte, err error) {
+func (r *reader) appendKit(dst []byte, version hlc.Timestamp, limit copyLimit) (_ []byte, err error) {
 	if err := r.loadChain(version); err != nil {
 		return nil, dangling(err)
 	}
@@ -81,12 +87,19 @@ func (r *reader) appendKit(dst []byte, version hlc.Timestamp) (_ []byte, err err
 		r.spare = r.chain[i].append(r.spare[:0])
 		add(dataColumn, r.chain[i].version)
 	}
-	if whole := r.chain[len(r.chain)-1].copyVersion(); whole != 0 {
-		if r.spare, err = r.fetch(r.spare[:0], copyColumn, whole, version); err != nil {
+	whole := r.chain[len(r.chain)-1].copyVersion()
+	if whole == 0 {
+		return dst, nil
+	}
+	if r.spare = r.spare[:0]; limit == anyCopy || limit != noCopy && r.kit.named != whole {
+		if r.spare, err = r.fetch(r.spare, copyColumn, whole, version); err != nil {
 			return nil, dangling(err)
 		}
-		add(copyColumn, whole)
 	}
+	if len(r.spare) > int(limit) {
+		r.spare = r.spare[:0]
+	}
+	add(copyColumn, whole)
 	return dst, nil
 }
 
@@ -109,7 +122,7 @@ func (l *revision) restores() bool { return l.isDelta() && len(l.payload) == 0 }
 // part's range and the kit is not cached, asking costs a read, so ask only when it is likely.
 func (r *reader) open(version hlc.Timestamp) bool {
 	g, b := r.source.owner(), &r.kit
-	if version == 0 || b.version == version {
+	if version == 0 || b.version == version && (b.named == 0 || version > g.Floor()) {
 		return version != 0
 	}
 	if !g.covers(version) {
@@ -117,8 +130,10 @@ func (r *reader) open(version hlc.Timestamp) bool {
 	}
 	hash := g.seeds().hashVersion(version)
 	if cached, ok := g.store.kits.get(into(b.encoded[:0]), hash, version, 0, 0); ok {
-		b.encoded = cached.Value
-		return b.decode(version)
+		if b.encoded = cached.Value; !outdated(g, version, b.encoded) {
+			return b.decode(version)
+		}
+		b.clear()
 	}
 	g.readKits([]hlc.Timestamp{version}, func(_ hlc.Timestamp, encoded []byte) {
 		g.store.kits.put(hash, Record{Version: version, Value: encoded}, 0)

@@ -16,6 +16,8 @@ type kitBatch struct {
 	// bases are ascending times, at each of which most keys' current versions have kits. A new kit starts from its key's
 	// as of the last base before it, which takes one read where history takes six.
 	bases []hlc.Timestamp
+	// mayNameCopies is for kits that stay above this replica's floor.
+	mayNameCopies bool
 }
 
 // batchBytes is about the most memory that a batch should take. It is a millisecond's work at most.
@@ -55,15 +57,25 @@ func (b *kitBatch) each(visit func(version hlc.Timestamp, encoded []byte) error)
 // collectKits takes kits from the live state, and builds those that it lacks.
 func (g *Group) collectKits(versions []hlc.Timestamp, into *kitBatch) error {
 	into.reset(versions)
-	g.readKits(versions, into.put)
-	var lacking []kitOrder
+	limit := anyCopy
+	if into.mayNameCopies {
+		limit = copyLimitOf(g)
+	}
+	var lacking, partial []kitOrder
+	g.readKits(versions, func(version hlc.Timestamp, encoded []byte) {
+		if into.mayNameCopies || namedCopy(version, encoded) == 0 {
+			into.put(version, encoded)
+		} else {
+			partial = append(partial, kitOrder{version: version, earlier: version})
+		}
+	})
 	for i, version := range versions {
-		if into.kits[i] == nil {
+		if into.kits[i] == nil && !slices.ContainsFunc(partial, func(c kitOrder) bool { return c.version == version }) {
 			lacking = append(lacking, kitOrder{version: version})
 		}
 	}
 	g.findEarlier(lacking, into.bases)
-	return g.buildKits(lacking, func(version hlc.Timestamp, encoded []byte) error {
+	return g.buildKits(append(lacking, partial...), limit, func(version hlc.Timestamp, encoded []byte) error {
 		into.put(version, encoded)
 		return nil
 	})

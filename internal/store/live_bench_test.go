@@ -60,16 +60,18 @@ func (f meteredFile) WriteAt(p []byte, offset int64) (int, error) {
 // has been edited in no order. Run it with -benchtime=1x.
 func BenchmarkCold(b *testing.B) {
 	for _, versions := range []int{1, 15, 200} {
-		for _, kits := range []bool{false, true} {
-			b.Run(fmt.Sprintf("versions=%d/kits=%v", versions, kits), func(b *testing.B) { benchmarkCold(b, versions, kits) })
+		for _, copyBytes := range []int{0, wholeKits, 4096, 2048, usualCopyLimit, 1024, 1} {
+			b.Run(fmt.Sprintf("versions=%d/copies=%d", versions, copyBytes), func(b *testing.B) { benchmarkCold(b, versions, copyBytes) })
 		}
 	}
 }
 
-func benchmarkCold(b *testing.B, versions int, kits bool) {
-	const changes, coldReads = 2 * mixKeys, 2000
+// benchmarkCold has kits hold the copies of up to some size, and builds none if that is zero.
+func benchmarkCold(b *testing.B, versions, copyBytes int) {
+	const changes, coldReads = 4 * mixKeys, 2000
 	disk := &meteredDisk{FS: vfs.Default}
-	m := newMixOn(b, disk, Options{CacheBytes: 10 << 20, MemoryBytes: 1, SegmentBytes: 4 << 20, SettleTime: -1}, 0)
+	opts := Options{CacheBytes: 10 << 20, MemoryBytes: 1, SegmentBytes: 4 << 20, SettleTime: -1}
+	m, kits := newMixOn(b, disk, namingCopies(opts, copyBytes), 0), copyBytes > 0
 	g, edit := m.group, change.Change{Actor: "job"}
 	for range versions - 1 {
 		for i, n := range m.Perm(mixKeys) {

@@ -39,9 +39,28 @@ func sampleOf(versions []hlc.Timestamp, most int) (sample []hlc.Timestamp) {
 // affords reports whether the kits of some ascending versions would fit in the spare bytes.
 func (g *Group) affords(versions []hlc.Timestamp) (bool, error) {
 	sample := sampleOf(versions, sampledKits)
-	var found kitBatch
+	found := kitBatch{mayNameCopies: true}
 	err := g.collectKits(sample, &found)
 	return int64(len(found.memory))*int64(len(versions)) <= g.spareBytes()*int64(len(sample)), err
+}
+
+// bytesLeftInHistory returns about how much larger the kits of some ascending versions would be if they held all their copies. That
+// much more may be garbage, for the same use of the disk. One large copy in the sample must not count for many, so it errs low.
+func bytesLeftInHistory(g *Group, versions []hlc.Timestamp) int64 {
+	sample := sampleOf(versions, sampledKits)
+	var copies []hlc.Timestamp
+	g.readKits(sample, func(version hlc.Timestamp, encoded []byte) {
+		if named := namedCopy(version, encoded); named != 0 {
+			copies = append(copies, named)
+		}
+	})
+	var sizes []int
+	g.columns[copyColumn].Gather(copies, func(_ hlc.Timestamp, record []byte) { sizes = append(sizes, len(record)) })
+	if len(sizes) == 0 {
+		return 0
+	}
+	slices.Sort(sizes)
+	return int64(sizes[(len(sizes)-1)/2]) * int64(len(sizes)-1) * int64(len(versions)) / int64(len(sample))
 }
 
 // wantedShare returns how much of a part is to be kept.

@@ -14,7 +14,7 @@ const budgetKeys = 8000
 
 func TestAFollowerWithAShortHistoryKeepsNoSecondCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := openStore(t, newDisk(t), Options{CacheBytes: 1 << 20})
+		s := openStore(t, newDisk(t), Options{CacheBytes: 1 << 20, KitCopyBytes: wholeKits})
 		g := s.Group(testGroups[0])
 		newDice(3).age(t, g, budgetKeys, 2)
 		check(t, s.Checkpoint())
@@ -25,7 +25,7 @@ func TestAFollowerWithAShortHistoryKeepsNoSecondCopy(t *testing.T) {
 
 func TestABusyLeadersGarbageStaysBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, s := newDice(4), openStore(t, newDisk(t), Options{CacheBytes: 4 << 20, MemoryBytes: 1, SegmentBytes: 1 << 20})
+		d, s := newDice(4), openStore(t, newDisk(t), Options{CacheBytes: 4 << 20, MemoryBytes: 1, SegmentBytes: 1 << 20, KitCopyBytes: wholeKits})
 		g := s.Group(testGroups[0])
 		values := d.age(t, g, budgetKeys, 1)
 		check(t, s.Checkpoint())

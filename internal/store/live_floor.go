@@ -210,9 +210,9 @@ func (r *reader) appendRestored(dst []hlc.Timestamp, revert, floor hlc.Timestamp
 	return dst, nil
 }
 
-// withoutKits returns those of some ascending versions that have no kit.
+// withoutKits returns those of some ascending versions that have no kit, or one that only names its copy.
 func (g *Group) withoutKits(versions []hlc.Timestamp) []hlc.Timestamp {
 	has := map[hlc.Timestamp]bool{}
-	g.readKits(versions, func(version hlc.Timestamp, _ []byte) { has[version] = true })
+	g.readKits(versions, func(version hlc.Timestamp, encoded []byte) { has[version] = namedCopy(version, encoded) == 0 })
 	return slices.DeleteFunc(slices.Clone(versions), func(version hlc.Timestamp) bool { return has[version] })
 }

@@ -153,7 +153,7 @@ func (s *kitScrub) takeApart(version hlc.Timestamp, encoded []byte) error {
 		return err
 	}
 	if consistent {
-		if s.want, err = r.appendKit(s.want[:0], version); err == nil && bytes.Equal(s.want, encoded) {
+		if s.want, err = r.appendKit(s.want[:0], version, limitThatGave(version, encoded)); err == nil && bytes.Equal(s.want, encoded) {
 			return nil
 		}
 	}
@@ -220,7 +220,7 @@ func (s *kitScrub) compareAlone(version hlc.Timestamp, encoded []byte) (err erro
 		return nil
 	}
 	s.reader.forget()
-	if s.want, err = s.reader.appendKit(s.want[:0], version); err == nil && !bytes.Equal(s.want, encoded) {
+	if s.want, err = s.reader.appendKit(s.want[:0], version, limitThatGave(version, encoded)); err == nil && !bytes.Equal(s.want, encoded) {
 		err = s.group.live.files.Condemn(version)
 	}
 	return err

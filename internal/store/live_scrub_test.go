@@ -66,7 +66,7 @@ func TestTheScrubFindsAnyWrongByteOfAKit(t *testing.T) {
 		head := slices.MaxFunc(heads, func(a, b hlc.Timestamp) int {
 			return int(must(r.revision(a))(t).ordinal%32) - int(must(r.revision(b))(t).ordinal%32)
 		})
-		right := must(r.appendKit(nil, head))(t)
+		right := must(r.appendKit(nil, head, anyCopy))(t)
 		isBad := func(kit []byte) bool {
 			part := must(g.live.files.Build(g.Floor(), false))(t)
 			check(t, errors.Join(part.Add(head, kit), part.Finish(head, g.proof), g.scrubLive(noStep)))

@@ -124,8 +124,9 @@ type sweep struct {
 	lacks func(Range) bool
 	// No new part lies across cut.
 	cut hlc.Timestamp
-	// bases are kitBatch's.
-	bases []hlc.Timestamp
+	// bases and mayNameCopies are kitBatch's.
+	bases         []hlc.Timestamp
+	mayNameCopies bool
 }
 
 // piece is a part, or a gap.
@@ -207,7 +208,7 @@ func (g *Group) sweepHeads(plan sweep, step func() error) error {
 		return err
 	}
 	slices.Sort(plan.wanted)
-	plan.wanted = g.withoutReplaced(plan.wanted)
+	plan.wanted, plan.mayNameCopies = g.withoutReplaced(plan.wanted), true
 	if plan.thrifty {
 		if fits, err := g.affords(within(plan.wanted, plan.span)); err != nil {
 			return err
@@ -220,7 +221,7 @@ func (g *Group) sweepHeads(plan sweep, step func() error) error {
 			plan.bases = append(plan.bases, p.After)
 		}
 	}
-	plan.tighten(parts, g.spareBytes())
+	plan.tighten(parts, max(g.spareBytes(), bytesLeftInHistory(g, plan.wanted)))
 	return g.rewrite(&plan, parts, step)
 }
 
@@ -262,7 +263,7 @@ func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error
 				span.UpTo = min(span.UpTo, plan.cut)
 			}
 			var err error
-			if run.After, err = g.writePart(span, within(plan.wanted, span), plan.bases, step); err != nil {
+			if run.After, err = g.writePart(span, plan, step); err != nil {
 				return err
 			}
 		}
@@ -270,11 +271,11 @@ func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error
 	return nil
 }
 
-// writePart replaces the start of a range with one part, which has the kits of the versions there. It
+// writePart replaces the start of a range with one part, which has the kits that a plan wants there. It
 // returns where the part ends.
-func (g *Group) writePart(span Range, versions, bases []hlc.Timestamp, step func() error) (hlc.Timestamp, error) {
-	found := kitBatch{bases: bases}
-	return g.fillPart(span, versions, func(part *live.Builder, versions []hlc.Timestamp) (int, error) {
+func (g *Group) writePart(span Range, plan *sweep, step func() error) (hlc.Timestamp, error) {
+	found := kitBatch{bases: plan.bases, mayNameCopies: plan.mayNameCopies}
+	return g.fillPart(span, within(plan.wanted, span), func(part *live.Builder, versions []hlc.Timestamp) (int, error) {
 		batch := versions[:found.nextSize(len(versions))]
 		return len(batch), cmp.Or(step(), g.collectKits(batch, &found), found.each(part.Add))
 	})

@@ -23,8 +23,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
-// untended is tiny, with a live state that changes only when a test says so.
-var untended = func() Options { o := tiny; o.SettleTime = -1; return o }()
+// untended is tiny, with a live state that changes only when a test says so. About half of the dice's copies are left out of their kits.
+var untended = func() Options { o := tiny; o.SettleTime, o.KitCopyBytes = -1, 600; return o }()
 
 var errOldHistory = errors.New("old history was read")
 
@@ -121,7 +121,12 @@ func checkKits(t testing.TB, g *Group, m model) {
 			covered = append(covered, c.Version)
 		}
 	}
-	same(t, "heads with no kit", len(g.withoutKits(covered)), 0)
+	found := 0
+	g.readKits(covered, func(version hlc.Timestamp, encoded []byte) {
+		found++
+		same(t, "a kit below the floor has no copy", version <= g.Floor() && namedCopy(version, encoded) != 0, false)
+	})
+	same(t, "heads with no kit", len(covered)-found, 0)
 }
 
 func (d dice) checkHeads(t testing.TB, g *Group, m model) {
@@ -277,7 +282,7 @@ func TestTheScrubFindsAWellFormedKitThatIsWrong(t *testing.T) {
 	g, h := d.lead(t, newDisk(t), 20)
 	m, r := h.last().after, g.borrowReader()
 	last := m.changes[len(m.changes)-1]
-	forged := must(r.appendKit(nil, last.Version))(t)
+	forged := must(r.appendKit(nil, last.Version, anyCopy))(t)
 	forged[len(forged)-1] ^= 1
 	part := must(g.live.files.Build(0, false))(t)
 	check(t, errors.Join(part.Add(last.Version, forged), part.Finish(last.Version, g.proof), g.Scrub(noStep)))
@@ -307,7 +312,7 @@ func TestAColdValueAndItsNextWriteTakeOneRead(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	const keys = 200
-	opts := Options{CacheBytes: 4 << 20, BlockBytes: 256, SettleTime: -1}
+	opts := Options{CacheBytes: 4 << 20, BlockBytes: 256, SettleTime: -1, KitCopyBytes: wholeKits}
 	for _, versions := range orShort([]int{1, 15, 16, 200, 256}, []int{1, 15, 16}) {
 		d, disk := newDice(6), newDisk(t)
 		g := openStore(t, disk, opts).Group(testGroups[0])
@@ -432,7 +437,7 @@ func TestUpkeepBuildsTheLiveStateAndBoundsIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				d, disk := newDice(8), newDisk(t)
-				opts := Options{CacheBytes: 1 << 20, MemoryBytes: memory, SegmentBytes: 64 << 10, SettleTime: -1}
+				opts := Options{CacheBytes: 1 << 20, MemoryBytes: memory, SegmentBytes: 64 << 10, SettleTime: -1, KitCopyBytes: wholeKits}
 				old := must(Open(disk, testDir, testGroups, opts))(t) // as a release with no live state leaves it
 				d.age(t, old.Group(testGroups[0]), keys, 20)
 				check(t, errors.Join(old.Checkpoint(), old.Close()))

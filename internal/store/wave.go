@@ -5,83 +5,107 @@ import (
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/column"
 	"github.com/harbor-mutual/recant/internal/store/direct"
 	"github.com/harbor-mutual/recant/internal/store/live"
 )
 
-// Wave gets keys of several groups ready, with one wait for the disk. It only fills caches, so whatever it leaves out or
-// fails to read is read again by whoever wants it. The zero value is empty. It is for one goroutine, and one use.
+// Wave gets keys of several groups ready, with one wait for the disk for all their kits, and one for the copies that those name. It only fills
+// caches, so whatever it leaves out or fails to read is read again by whoever wants it. The zero value is empty. It is for one goroutine, and one use.
 type Wave struct {
-	kits []live.Wanted
+	kits   []live.Wanted
+	copies []*wantedCopies
 	// apart is work in several steps, each of which names the next. One group's runs beside the others'.
 	apart []func(readAll direct.Reader)
 }
 
-// ToRead adds what reading the newest values of a batch's first PrefetchBatch keys would wait for. It never waits itself.
-func (w *Wave) ToRead(b Batch) {
-	g := b.group
-	_, trusted := g.cacheKey("")
-	w.add(b, func(hash keyHash, head hlc.Timestamp) bool { return !g.store.values.has(hash, head, trusted) })
+// wantedCopies are those that some of a group's kits name.
+type wantedCopies struct {
+	group    *Group
+	seeds    headSeeds
+	versions []hlc.Timestamp
 }
+
+func (c *wantedCopies) noteKit(version hlc.Timestamp, encoded []byte) {
+	named := namedCopy(version, encoded)
+	if named > c.group.Floor() && !c.group.store.copies.has(c.seeds.hashVersion(named), named, 0) {
+		c.versions = append(c.versions, named)
+	}
+}
+
+// ToRead adds what reading the newest values of a batch's first PrefetchBatch keys would wait for. It never waits itself.
+func (w *Wave) ToRead(b Batch) { w.add(b, false) }
 
 // ToWrite is ToRead for a job's writes. A write needs its key's newest revisions even if the value is cached, but only an
 // outgrown store is likely to lack them.
-func (w *Wave) ToWrite(b Batch) {
-	s := b.group.store
-	if !s.outgrown.Load() {
-		w.ToRead(b)
-		return
-	}
-	w.add(b, func(_ keyHash, head hlc.Timestamp) bool { return !s.kits.has(b.seeds.hashVersion(head), head, 0) })
-}
+func (w *Wave) ToWrite(b Batch) { w.add(b, b.group.store.outgrown.Load()) }
 
-func (w *Wave) add(b Batch, isCold func(keyHash, hlc.Timestamp) bool) {
-	g := b.group
-	var cold []hlc.Timestamp
+func (w *Wave) add(b Batch, needsKits bool) {
+	g, s := b.group, b.group.store
+	_, trusted := g.cacheKey("")
+	var cold, kitless []hlc.Timestamp
 	var unknown []string
 	for i, hash := range b.hashes[:min(len(b.hashes), PrefetchBatch)] {
 		b.fetchEntries(i)
-		if head, known, _ := g.store.heads.get(hash); !known {
+		switch head, known, _ := s.heads.get(hash); {
+		case !known:
 			unknown = append(unknown, b.keys[i])
-		} else if head != 0 && isCold(hash, head) {
-			cold = append(cold, head)
+		case head == 0:
+		case !s.values.has(hash, head, trusted):
+			cold = append(slices.Grow(cold, min(len(b.hashes), PrefetchBatch)-i), head)
+		case needsKits && !s.kits.has(b.seeds.hashVersion(head), head, 0):
+			kitless = append(kitless, head)
 		}
 	}
+	w.addHeads(g, kitless, false)
 	if unknown == nil {
-		w.addHeads(g, cold)
+		w.addHeads(g, cold, true)
 		return
 	}
+	heads := cold
 	w.apart = append(w.apart, func(readAll direct.Reader) {
 		var own Wave
-		own.addHeads(g, append(cold, g.headsOf(unknown, g.hashKeys(unknown))...))
+		own.addHeads(g, append(heads, g.Uncached(unknown)...), true)
 		own.read(readAll)
 	})
 }
 
-// addHeads overwrites heads.
-func (w *Wave) addHeads(g *Group, heads []hlc.Timestamp) {
+// addHeads is addKits, and follows history for the heads that have none.
+func (w *Wave) addHeads(g *Group, heads []hlc.Timestamp, withCopies bool) {
 	if len(heads) == 0 {
 		return
 	}
 	if g.store.outgrown.Load() {
 		g.store.spare.noteWanted(len(heads))
 	}
-	if rest := w.addKits(g, heads); len(rest) > 0 {
+	if rest := w.addKits(g, heads, withCopies); len(rest) > 0 {
 		w.apart = append(w.apart, func(direct.Reader) { g.prefetchValues(rest, g.Floor()) })
 	}
 }
 
 // addKits adds the kits of some versions, and returns the versions that have none. It overwrites versions.
-func (w *Wave) addKits(g *Group, versions []hlc.Timestamp) (rest []hlc.Timestamp) {
+func (w *Wave) addKits(g *Group, versions []hlc.Timestamp, withCopies bool) (rest []hlc.Timestamp) {
 	var wanted []hlc.Timestamp
-	cache, seeds := g.store.kits, g.seeds()
+	cache, copies := g.store.kits, &wantedCopies{group: g, seeds: g.seeds()}
+	note := func(version hlc.Timestamp, encoded []byte) {
+		if withCopies {
+			copies.noteKit(version, encoded)
+		}
+	}
+	isCached := func(version hlc.Timestamp) (cached bool) {
+		cache.lend(copies.seeds.hashVersion(version), version, 0, func(_, encoded []byte) {
+			cached = !outdated(g, version, encoded)
+			note(version, encoded)
+		})
+		return cached
+	}
 	rest = versions[:0]
 	for i, version := range versions {
 		switch {
 		case version == 0:
 		case !g.covers(version):
 			rest = append(rest, version)
-		case !cache.has(seeds.hashVersion(version), version, 0):
+		case !isCached(version):
 			if wanted == nil {
 				wanted = make([]hlc.Timestamp, 0, len(versions)-i)
 			}
@@ -91,14 +115,18 @@ func (w *Wave) addKits(g *Group, versions []hlc.Timestamp) (rest []hlc.Timestamp
 	if len(wanted) > 0 {
 		slices.Sort(wanted)
 		w.kits = append(w.kits, live.Wanted{Dir: g.live.files, Versions: wanted, Bypass: g.store.outgrown.Load(), Visit: func(version hlc.Timestamp, encoded []byte) {
-			cache.put(seeds.hashVersion(version), Record{Version: version, Value: encoded}, 0)
+			cache.put(copies.seeds.hashVersion(version), Record{Version: version, Value: encoded}, 0)
+			note(version, encoded)
 		}})
+	}
+	if withCopies && len(wanted)+len(copies.versions) > 0 {
+		w.copies = append(w.copies, copies)
 	}
 	return rest
 }
 
 // Empty reports whether Read has nothing to do.
-func (w *Wave) Empty() bool { return len(w.kits) == 0 && len(w.apart) == 0 }
+func (w *Wave) Empty() bool { return len(w.kits)+len(w.copies)+len(w.apart) == 0 }
 
 // Read waits for the disk.
 func (w *Wave) Read() { w.read(direct.ReadAll) }
@@ -107,17 +135,25 @@ func (w *Wave) Read() { w.read(direct.ReadAll) }
 func (w *Wave) ReadFirst() { w.read(direct.ReadFirst) }
 
 func (w *Wave) read(readAll direct.Reader) {
-	steps := w.apart
-	if len(w.kits) > 0 {
-		steps = append(steps, func(readAll direct.Reader) { live.ReadAll(readAll, w.kits) })
-	}
-	if len(steps) == 0 {
+	if w.Empty() {
 		return
 	}
 	var others sync.WaitGroup
-	for _, step := range steps[1:] {
-		others.Go(func() { step(readAll) })
+	for _, work := range w.apart[min(1, len(w.apart)):] {
+		others.Go(func() { work(readAll) })
 	}
-	steps[0](readAll)
+	if len(w.kits) > 0 {
+		live.ReadAll(readAll, w.kits)
+	}
+	var copies []column.Wanted
+	for _, c := range w.copies {
+		if len(c.versions) > 0 {
+			copies = append(copies, copiesToCache(c.group, c.versions))
+		}
+	}
+	column.GatherAll(readAll, copies)
+	if len(w.apart) > 0 {
+		w.apart[0](readAll)
+	}
 	others.Wait()
 }

@@ -21,6 +21,8 @@ const (
 
 	// DerivedChecks has verify ask each replica to compare its derived files with its history.
 	DerivedChecks Feature = 5
+	// KitsWithoutCopies lets a kit of the live state name a large copy in history, and not hold it.
+	KitsWithoutCopies Feature = 5
 
 	// Replication and recovery.
 

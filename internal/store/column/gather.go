@@ -22,25 +22,40 @@ func (c *Column) Prefetch(versions []hlc.Timestamp) {
 	if len(versions) < 2 {
 		return // Get does as well
 	}
-	readBlocks(c.runsOf(versions, c.opts.Cache), false, func(id blockID, raw []byte, _ []hlc.Timestamp) { c.opts.Cache.put(id, raw) })
+	readBlocks(direct.ReadAll, c.runsOf(versions, c.opts.Cache), false, func(_ *run, block wantedBlock, raw []byte) { c.opts.Cache.put(block.id, raw) })
 }
 
 // Gather is Prefetch for blocks that are not worth caching. It passes each record to found, which must
 // not use the column. It may leave out any, and Get will find those or report the error.
 func (c *Column) Gather(versions []hlc.Timestamp, found func(version hlc.Timestamp, record []byte)) {
+	GatherAll(direct.ReadAll, []Wanted{{c, versions, found}})
+}
+
+// Wanted is one column's part of GatherAll.
+type Wanted struct {
+	Column   *Column
+	Versions []hlc.Timestamp
+	Found    func(version hlc.Timestamp, record []byte)
+}
+
+// GatherAll is Gather for several columns of one store, with one wait for them all.
+func GatherAll(readAll direct.Reader, wanted []Wanted) {
+	var runs []run
 	var bytes int64
-	runs := slices.DeleteFunc(c.runsOf(versions, nil), func(r run) bool {
-		if size := r.end - r.offset; size <= direct.MaxBytes && bytes+size <= maxGatherBytes {
-			bytes += size
-			return false
+	for _, w := range wanted {
+		for _, r := range w.Column.runsOf(w.Versions, nil) {
+			if size := r.end - r.offset; size <= direct.MaxBytes && bytes+size <= maxGatherBytes {
+				r.found = w.Found
+				runs, bytes = append(runs, r), bytes+size
+			} else {
+				r.seg.prefetch(r.offset, r.end)
+			}
 		}
-		r.seg.prefetch(r.offset, r.end)
-		return true
-	})
-	readBlocks(runs, c.bypassing(), func(_ blockID, raw []byte, wanted []hlc.Timestamp) {
+	}
+	readBlocks(readAll, runs, len(runs) > 0 && wanted[0].Column.bypassing(), func(r *run, block wantedBlock, raw []byte) {
 		for rs := recordsOf(raw); rs.next(); {
-			if _, has := slices.BinarySearch(wanted, rs.version); has {
-				found(rs.version, rs.record)
+			if _, has := slices.BinarySearch(block.versions, rs.version); has {
+				r.found(rs.version, rs.record)
 			}
 		}
 	})
@@ -51,6 +66,7 @@ type run struct {
 	seg         *segment
 	offset, end int64
 	blocks      []wantedBlock
+	found       func(version hlc.Timestamp, record []byte)
 }
 
 type wantedBlock struct {
@@ -84,7 +100,7 @@ func (c *Column) runsOf(versions []hlc.Timestamp, unless *Cache) (runs []run) {
 		if n := len(runs) - 1; n >= 0 && b.seg == runs[n].seg && b.offset <= runs[n].end+bridgeBytes && b.end-runs[n].offset <= direct.MaxBytes {
 			runs[n].end, runs[n].blocks = b.end, blocks[i-len(runs[n].blocks):i+1]
 		} else {
-			runs = append(runs, run{b.seg, b.offset, b.end, blocks[i : i+1]})
+			runs = append(runs, run{seg: b.seg, offset: b.offset, end: b.end, blocks: blocks[i : i+1]})
 		}
 	}
 	return runs
@@ -109,13 +125,13 @@ func (c *Column) prefetchIndexes(versions []hlc.Timestamp) {
 }
 
 // readBlocks visits those of the wanted blocks that it can read, in any order.
-func readBlocks(runs []run, bypass bool, visit func(id blockID, raw []byte, wanted []hlc.Timestamp)) {
+func readBlocks(readAll direct.Reader, runs []run, bypass bool, visit func(r *run, block wantedBlock, raw []byte)) {
 	b := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(b)
-	readRuns(runs, bypass, func(i int, data []byte) {
+	readRuns(readAll, runs, bypass, func(i int, data []byte) {
 		for _, block := range runs[i].blocks {
 			if raw, err := b.unpack(data[block.offset-runs[i].offset:block.end-runs[i].offset], block.id.first); err == nil {
-				visit(block.id, raw, block.versions)
+				visit(&runs[i], block, raw)
 			}
 		}
 	})
@@ -123,8 +139,8 @@ func readBlocks(runs []run, bypass bool, visit func(id blockID, raw []byte, want
 
 func (c *Column) bypassing() bool { return c.opts.Bypass != nil && c.opts.Bypass.Load() }
 
-// readRuns is direct.ReadAll for runs, so it may leave any out.
-func readRuns(runs []run, bypass bool, visit direct.Visitor) {
+// readRuns is readAll for runs, so it may leave any out.
+func readRuns(readAll direct.Reader, runs []run, bypass bool, visit direct.Visitor) {
 	if len(runs) == 0 {
 		return
 	}
@@ -151,7 +167,7 @@ func readRuns(runs []run, bypass bool, visit direct.Visitor) {
 		}
 		ranges, held = append(ranges, part), append(held, i)
 	}
-	direct.ReadAll(ranges, func(n int, data []byte) { visit(held[n], data) })
+	readAll(ranges, func(n int, data []byte) { visit(held[n], data) })
 	for _, i := range held {
 		runs[i].seg.mu.RUnlock()
 	}
@@ -160,7 +176,7 @@ func readRuns(runs []run, bypass bool, visit direct.Visitor) {
 // readPast fills buf from the file, past the system's cache where it can, and reports whether it did.
 func (s *segment) readPast(buf []byte, offset int64) (done bool) {
 	if end := offset + int64(len(buf)); s.isWritten(end - 1) {
-		readRuns([]run{{seg: s, offset: offset, end: end}}, true, func(_ int, data []byte) { done = copy(buf, data) > 0 })
+		readRuns(direct.ReadAll, []run{{seg: s, offset: offset, end: end}}, true, func(_ int, data []byte) { done = copy(buf, data) > 0 })
 	}
 	return done
 }

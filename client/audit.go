@@ -37,7 +37,7 @@ func (c *Client) AuditPage(ctx context.Context, q *recantpb.AuditRequest) (*reca
 	for _, row := range page.Changes {
 		if len(row.PackedValue) > 0 {
 			if row.Value, err = unpacker.Unpack(row.PackedValue); err != nil {
-				return nil, recantpb.Errorf(CodeUnavailable, "the value of %q at %v came damaged: %v", row.Key, Version(row.Version), err)
+				return nil, damagedValue(row.Key, row.Version, err)
 			}
 			row.PackedValue = nil
 		}

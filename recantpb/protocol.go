@@ -10,6 +10,9 @@ const (
 // EarlyRefusalsHeader says, with any value, that a stream's client takes an EarlyRefusal before a request's reply.
 const EarlyRefusalsHeader = "recant-early-refusals"
 
+// PackedValuesHeader says, with any value, that a stream's client takes a record's packed_value in place of its value.
+const PackedValuesHeader = "recant-packed-values"
+
 // AllKeysHeader must have a request's GrantsOfAllKeys, unless that is zero. An empty list of prefixes looks like none, and must not grant every key.
 const AllKeysHeader = "recant-all-keys"
 

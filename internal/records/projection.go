@@ -35,7 +35,7 @@ func (p *projector) keep(value []byte) []byte {
 
 // fill sets all of a record but its key. The stored value is one that keep returned.
 func (p *projector) fill(record *recantpb.Record, stored store.Record) {
-	record.Version, record.Actor, record.Value = uint64(stored.Version), stored.Actor, stored.Value
+	record.Version, record.Actor, record.Value, record.PackedValue = uint64(stored.Version), stored.Actor, stored.Value, stored.Packed
 	exists := record.Value != nil
 	record.Partial, record.Absent = exists && (p.noValues || p.fields != nil), !exists && p.noValues
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/packed"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 const scratchChunkBytes = 64 << 10
@@ -20,6 +22,27 @@ type Scratch struct {
 	chunks []*scratchChunk
 	free   []byte
 	loans  []*store.Loans
+	// packsFor is the request whose reply may have packed values.
+	packsFor *recantpb.GetRequest
+}
+
+// PackReplyTo lets one request's reply have a record's PackedValue in place of its Value, where this node has just built that from history.
+// It names the request, so that no other read that is made for the same call gets one. See journal/packed-reads.md.
+func (s *Scratch) PackReplyTo(req *recantpb.GetRequest) { s.packsFor = req }
+
+type packingKey struct{}
+
+// packingFor returns a context whose reads pack values, if a request's caller takes those.
+func packingFor(ctx context.Context, req *recantpb.GetRequest) context.Context {
+	if s := scratchOf(ctx); s != nil && s.packsFor == req {
+		return context.WithValue(ctx, packingKey{}, true)
+	}
+	return ctx
+}
+
+// wholeBytes returns the length of a record's value, by which all limits go, even if it is packed.
+func wholeBytes(record *recantpb.Record) int {
+	return len(record.GetValue()) + packed.Value(record.GetPackedValue()).Len()
 }
 
 type scratchKey struct{}

@@ -63,7 +63,7 @@ func checkRightOrDamaged(t *testing.T, g *Group, m model) {
 	}
 	for _, c := range m.changes {
 		if record, err := g.Record(c.Key, c.Version); answered(err) {
-			same(t, "Record", record, Record{c.Version, c.Actor, c.value})
+			same(t, "Record", record, Record{Version: c.Version, Actor: c.Actor, Value: c.value})
 		}
 		if got, err := g.Change(c.Version); answered(err) {
 			same(t, "Change", got.Key, c.Key)

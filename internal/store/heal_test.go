@@ -63,7 +63,7 @@ func checkRightOrMissing(t *testing.T, g *Group, m model) (refused int) {
 	}
 	for i, c := range m.changes {
 		if record, err := g.Record(c.Key, c.Version); answered(err) {
-			same(t, "Record", record, Record{c.Version, c.Actor, c.value})
+			same(t, "Record", record, Record{Version: c.Version, Actor: c.Actor, Value: c.value})
 		}
 		if i%8 != 0 {
 			continue

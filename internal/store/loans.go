@@ -13,6 +13,8 @@ const leastLoanBytes = 1 << 10
 // Loans are cached values that a reader holds where they lie, so that they go to its socket with no copy between.
 // They hold up nobody, however long they last. The zero value has none.
 type Loans struct {
+	// PackIn, if it is set, is for the values that are not cached. Those may then come as Record.Packed.
+	PackIn  Room
 	cache   *valueCache
 	entries []*valueEntry
 }
@@ -35,14 +37,14 @@ func (b Batch) Borrow(loans *Loans, keep Keep, i int) (Record, error) {
 		if record, e, ok := values.borrow(keep, b.hashes[i], version, trusted); ok {
 			if e != nil {
 				if loans.entries == nil {
-					*loans = Loans{values, make([]*valueEntry, 0, len(b.keys)-i)}
+					loans.cache, loans.entries = values, make([]*valueEntry, 0, len(b.keys)-i)
 				}
 				loans.entries = append(loans.entries, e)
 			}
 			return record, nil
 		}
 	}
-	return b.Newest(keep, i)
+	return readRecord(b.group, keep, loans.PackIn, b.keys[i], hlc.Max)
 }
 
 // borrow is get, but lends a long value, and then returns its entry too.

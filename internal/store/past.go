@@ -67,6 +67,12 @@ func (p *Past) Packed(room Room, version hlc.Timestamp) (_ packed.Value, err err
 		}
 		block = r.spare
 	}
+	value, err := r.pack(room, block)
+	return value, p.group.notice(err)
+}
+
+// pack returns the value of the loaded chain, which rests on a copy with those bytes. It returns nil if the value is shorter whole.
+func (r *reader) pack(room Room, block []byte) (packed.Value, error) {
 	deltas := make([]delta.Delta, 0, maxDepth)
 	for i := range slices.Backward(r.chain) {
 		if l := &r.chain[i]; l.isDelta() && len(l.payload) > 0 {
@@ -75,9 +81,21 @@ func (p *Past) Packed(room Room, version hlc.Timestamp) (_ packed.Value, err err
 	}
 	value, err := packed.Pack(room, block, deltas)
 	if err != nil {
-		return nil, p.group.notice(codec.Damaged("the value at %v: %w", version, err))
+		return nil, codec.Damaged("the value at %v: %w", r.chain[0].version, err)
 	}
 	return value, nil
+}
+
+// packsWell reports whether the value that has just been built, of that size, is at least a quarter shorter packed. So pack does not return nil.
+func (r *reader) packsWell(size int) bool {
+	if r.chain[len(r.chain)-1].copyVersion() == 0 {
+		return false
+	}
+	stored := len(r.compressed)
+	for i := range r.chain {
+		stored += len(r.chain[i].payload)
+	}
+	return stored <= size-size/4
 }
 
 // Value is Group.Value.

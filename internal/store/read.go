@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/packed"
 )
 
 // Record is a key's state at some time.
@@ -16,6 +17,8 @@ type Record struct {
 	Actor   string
 	// Value is nil if the key was absent.
 	Value []byte
+	// Packed takes the place of Value, only for a reader who has set Loans.PackIn.
+	Packed packed.Value
 }
 
 // Range is the versions above After, up to and including UpTo.
@@ -68,6 +71,11 @@ func into(dst []byte) Keep { return func(value []byte) []byte { return append(ds
 
 // RecordIn is Record for a caller who copies the value itself.
 func (g *Group) RecordIn(keep Keep, key string, asOf hlc.Timestamp) (Record, error) {
+	return readRecord(g, keep, nil, key, asOf)
+}
+
+// readRecord is RecordIn. With packIn, a value that it has had to build comes packed, if that is much shorter.
+func readRecord(g *Group, keep Keep, packIn Room, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
 	version, next, err := r.seekCommitted(key, asOf)
@@ -83,7 +91,10 @@ func (g *Group) RecordIn(keep Keep, key string, asOf hlc.Timestamp) (Record, err
 	if record.Value != nil && asOf == hlc.Max { // a scan would only flush the cache
 		g.store.values.put(hash, record, trusted)
 	}
-	if record.Value != nil {
+	if record.Value != nil && packIn != nil && r.packsWell(len(record.Value)) {
+		record.Value = nil
+		record.Packed, err = r.pack(packIn, r.compressed)
+	} else if record.Value != nil {
 		record.Value = keep(record.Value)
 	}
 	return record, g.notice(err)

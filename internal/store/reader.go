@@ -35,9 +35,9 @@ type reader struct {
 
 	revisionBytes []byte
 	value, spare  []byte
-	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one.
-	whole   []byte
-	wholeOf hlc.Timestamp
+	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one. compressed is what it was decoded from.
+	whole, compressed []byte
+	wholeOf           hlc.Timestamp
 }
 
 // dangling turns the absence of a version that a head or a revision names into damage.
@@ -160,11 +160,11 @@ func (r *reader) loadCopy(version hlc.Timestamp) (_ []byte, err error) {
 	if r.wholeOf == version && version != 0 {
 		return r.whole, nil
 	}
-	if r.spare, err = r.fetch(r.spare[:0], copyColumn, version, r.chain[0].version); err != nil {
+	r.wholeOf = 0
+	if r.compressed, err = r.fetch(r.compressed[:0], copyColumn, version, r.chain[0].version); err != nil {
 		return nil, dangling(err)
 	}
-	r.wholeOf = 0
-	if r.whole, err = minlz.Decode(r.whole[:cap(r.whole)], r.spare); err != nil {
+	if r.whole, err = minlz.Decode(r.whole[:cap(r.whole)], r.compressed); err != nil {
 		return nil, codec.Damaged("the copy at %v: %w", version, err)
 	}
 	r.wholeOf = version

@@ -201,7 +201,7 @@ func (c *valueCache) take(hash keyHash, version hlc.Timestamp, trusted writerID,
 	if lives > 0 && e.lives < mostLives {
 		e.lives = min(2*e.lives+lives, mostLives)
 	}
-	return Record{version, string(body[:e.actorBytes]), keep(e, e.value(body))}, true
+	return Record{Version: version, Actor: string(body[:e.actorBytes]), Value: keep(e, e.value(body))}, true
 }
 
 // lend shows a version's tip and value where they lie, if they are cached. However long look takes, it holds up nobody.

@@ -9,7 +9,7 @@ import (
 func TestHotValuesStayCachedAmongColdOnes(t *testing.T) {
 	const hotKeys, coldForHot, reads = 1500, 6, 20_000
 	d, cache := newDice(1), newValueCache(5<<20)
-	record := Record{1, "actor", make([]byte, 1000)}
+	record := Record{Version: 1, Actor: "actor", Value: make([]byte, 1000)}
 	hot := make([]keyHash, hotKeys)
 	for i := range hot {
 		hot[i] = keyHash{d.Uint64(), d.Uint64()}

@@ -17,7 +17,7 @@ func TestTheValueCacheGivesOnlyWhatWasPut(t *testing.T) {
 	for version := range hlc.Timestamp(200_000) {
 		i := d.IntN(1 + d.IntN(len(hashes)))
 		if d.oneIn(2) {
-			records[i] = Record{version + 1, "actor", bytes.Repeat([]byte{byte(version), byte(i)}, 1+d.IntN(1<<d.IntN(13)))}
+			records[i] = Record{Version: version + 1, Actor: "actor", Value: bytes.Repeat([]byte{byte(version), byte(i)}, 1+d.IntN(1<<d.IntN(13)))}
 			cache.put(hashes[i], records[i], 0)
 		} else if got, ok := cache.get(bytes.Clone, hashes[i], records[i].Version, 0, uint8(d.IntN(fullLives))); ok {
 			hits++
@@ -30,7 +30,7 @@ func TestTheValueCacheGivesOnlyWhatWasPut(t *testing.T) {
 func TestValuesThatAreReadOutlastAJob(t *testing.T) {
 	const cacheBytes = 4 << 20
 	d, cache := newDice(1), newValueCache(cacheBytes)
-	record := Record{1, "actor", make([]byte, 1000)}
+	record := Record{Version: 1, Actor: "actor", Value: make([]byte, 1000)}
 	put := func() keyHash {
 		hash := keyHash{d.Uint64(), d.Uint64()}
 		cache.put(hash, record, 0)
@@ -59,18 +59,18 @@ func TestValuesThatAreReadOutlastAJob(t *testing.T) {
 
 func TestALentValueStaysAsItIs(t *testing.T) {
 	d, cache := newDice(1), newValueCache(256<<10)
-	hash, record := keyHash{1, 2}, Record{1, "actor", d.text(1000)}
+	hash, record := keyHash{1, 2}, Record{Version: 1, Actor: "actor", Value: d.text(1000)}
 	cache.put(hash, record, 0)
 	lent := cache.lend(hash, 1, 0, func(_, value []byte) {
 		edit := d.edit(record.Value).Delta
 		same(t, "edited", cache.edit(hash, 1, &valueLabel{version: 2}, must(edit.Outline(nil))(t), edit, func([]byte) {}), false)
-		cache.put(hash, Record{2, "other", d.text(900)}, 0)
+		cache.put(hash, Record{Version: 2, Actor: "other", Value: d.text(900)}, 0)
 		for range 1000 {
-			cache.put(keyHash{d.Uint64(), d.Uint64()}, Record{1, "filler", make([]byte, 1000)}, 0)
+			cache.put(keyHash{d.Uint64(), d.Uint64()}, Record{Version: 1, Actor: "filler", Value: make([]byte, 1000)}, 0)
 		}
 		same(t, "the value", value, record.Value)
 	})
 	same(t, "lent", lent, true)
-	cache.put(hash, Record{2, "other", d.text(900)}, 0)
+	cache.put(hash, Record{Version: 2, Actor: "other", Value: d.text(900)}, 0)
 	same(t, "replaced afterwards", cache.has(hash, 2, 0), true)
 }

@@ -15,7 +15,7 @@ const (
 	// A value under leastPieceBytes is quicker to copy.
 	leastPieceBytes = 512
 
-	responseGet, getRecords, recordValue = 3, 1, 4
+	responseGet, getRecords, recordValue, recordPackedValue = 3, 1, 4, 23
 )
 
 // piecesOf encodes a reply to a get, and takes it apart in doing so.
@@ -27,11 +27,15 @@ func piecesOf(resp *recantpb.StreamResponse) [][]byte {
 	text := appendLength(make([]byte, 0, 64*len(list)+128), responseGet, size)
 	for _, record := range list {
 		text = appendLength(text, getRecords, record.SizeVT())
-		if value := record.Value; len(value) < leastPieceBytes {
+		value, field := record.Value, protowire.Number(recordValue)
+		if record.PackedValue != nil {
+			value, field = record.PackedValue, recordPackedValue
+		}
+		if len(value) < leastPieceBytes {
 			text = appendMessage(text, record)
 		} else {
-			record.Value = nil
-			text = appendLength(appendMessage(text, record), recordValue, len(value))
+			record.Value, record.PackedValue = nil, nil
+			text = appendLength(appendMessage(text, record), field, len(value))
 			pieces, text = append(pieces, text, value), text[len(text):]
 		}
 	}

@@ -17,6 +17,8 @@ func replyOf(rng *rand.Rand, count, mostBytes int) *recantpb.StreamResponse {
 		record := &recantpb.Record{Key: fmt.Sprint("policy/", i), Version: rng.Uint64(), Actor: "job", Turn: rng.Uint64N(2)}
 		if record.Value = bytes.Repeat([]byte{byte(i)}, rng.IntN(mostBytes)); rng.IntN(10) == 0 {
 			record.Value, record.Error, record.OpenConflicts = nil, &recantpb.Error{Message: string(bytes.Repeat([]byte("x"), i))}, []string{"a"}
+		} else if rng.IntN(3) == 0 {
+			record.Value, record.PackedValue = nil, record.Value
 		}
 		get.Records = append(get.Records, record)
 	}

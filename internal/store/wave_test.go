@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/packed"
+)
+
+func TestAWaveWaitsOnceForAllGroupsKitsAndOnceForTheirCopies(t *testing.T) {
+	t.Parallel()
+	const keys = 200
+	var batch []string
+	for k := 0; k < keys; k += 25 {
+		batch = append(batch, fmt.Sprint("k", k))
+	}
+	for valueBytes, waits := range map[int]int{120: 1, 2000: 1, 20_000: 2} {
+		disk := &coldDisk{FS: vfs.NewMem(), asked: map[coldPage]bool{}, present: map[coldPage]bool{}}
+		s := openStore(t, disk, roomy)
+		var data []*scattered
+		for i, g := range s.Groups() {
+			data = append(data, newDice(uint64(i)).scatter(t, g, keys, valueBytes))
+			data[i].run(t, 3*keys)
+			followAll(t, g)
+		}
+		check(t, errors.Join(s.Checkpoint(), s.Close()))
+		s = openStore(t, disk, roomy)
+		same(t, "there are several groups", len(s.Groups()) > 1, true)
+		for _, g := range s.Groups() {
+			g.headsOf(batch, g.hashKeys(batch))
+			must(g.Record("k1", hlc.Max))(t) // reads the files' indexes
+			for copies := g.columns[copyColumn].Scan(0); copies.Next(); {
+				must(g.columns[copyColumn].BlockOf(copies.Version()))(t)
+			}
+		}
+		clear(disk.asked)
+		clear(disk.present)
+		disk.waits = 0
+
+		var wave Wave
+		for _, g := range s.Groups() {
+			wave.ToRead(g.Batch(batch))
+		}
+		wave.Read()
+		for i, g := range s.Groups() {
+			for n, key := range batch {
+				same(t, "the value", must(g.Record(key, hlc.Max))(t).Value, data[i].values[25*n])
+			}
+		}
+		same(t, fmt.Sprint("the waits for values of ", valueBytes), disk.waits, waits)
+	}
+}
+
+func TestAValueComesPackedOnlyIfItWasBuiltAndIsShorterSo(t *testing.T) {
+	t.Parallel()
+	for valueBytes, packs := range map[int]bool{120: false, 2000: true, 20_000: true} {
+		d, g := newDice(1), openStore(t, newDisk(t), roomy).Group(testGroups[0])
+		s := d.scatter(t, g, 1, valueBytes)
+		for range 20 {
+			s.run(t, 1)
+			if d.oneIn(2) {
+				followAll(t, g)
+			}
+			g.store.values.forget()
+			loans, batch := Loans{PackIn: OnHeap}, g.Batch([]string{"k0"})
+			record := must(batch.Borrow(&loans, bytes.Clone, 0))(t)
+			if same(t, "it is packed", record.Packed != nil && record.Value == nil, packs); packs {
+				same(t, "it is shorter", len(record.Packed) < valueBytes*4/5, true)
+				record.Value = must(new(packed.Unpacker).Unpack(record.Packed))(t)
+			}
+			same(t, "the value", record.Value, s.values[0])
+			same(t, "the cached value", must(batch.Borrow(&loans, bytes.Clone, 0))(t).Value, s.values[0])
+			loans.Return()
+		}
+	}
+}

@@ -20,8 +20,9 @@ const shards = 512
 // cluster is the nodes under test, in a temporary folder.
 type cluster struct {
 	*local.Cluster
-	dir  string
-	size int
+	dir          string
+	size, groups int
+	cold         bool
 	// admin loads and checks. Timed calls have connections of their own.
 	admin *client.Client
 }
@@ -38,7 +39,11 @@ func (c *cluster) start(ctx context.Context, binary, cores string) (err error) {
 		return err
 	}
 	// Each node's log gives the address of its profiles.
-	c.Cluster, err = local.Up(ctx, local.Options{Dir: c.dir, Binary: binary, Nodes: c.size, Shards: shards, Cores: cores, NodeArgs: []string{"--pprof=127.0.0.1:0"}})
+	args := []string{"--pprof=127.0.0.1:0"}
+	if c.cold {
+		args = append(args, "--store-memory=1", "--cache=96MiB")
+	}
+	c.Cluster, err = local.Up(ctx, local.Options{Dir: c.dir, Binary: binary, Nodes: c.size, Groups: c.groups, Shards: shards, Cores: cores, NodeArgs: args})
 	if err == nil {
 		c.admin, err = c.dial(ctx)
 	}

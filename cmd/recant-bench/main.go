@@ -45,6 +45,8 @@ func run(ctx context.Context, args []string, out io.Writer) (err error) {
 	binary := flags.String("recant", "recant", "the `program` to time")
 	cores := flags.String("server-cores", "", "confine the nodes to these `cores`, such as 0-5 (Linux)")
 	nodes := flags.Int("nodes", 3, "the size of the cluster")
+	groups := flags.Int("groups", 0, "the `number` of groups (default 2 a node)")
+	cold := flags.Bool("cold", false, "give the nodes small caches, and have them read past the system's")
 	measure := benchmarks[args[0]](flags)
 	if err := flags.Parse(args[1:]); err != nil {
 		return err
@@ -52,7 +54,7 @@ func run(ctx context.Context, args []string, out io.Writer) (err error) {
 	if flags.NArg() > 0 {
 		return fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	}
-	c := &cluster{size: *nodes}
+	c := &cluster{size: *nodes, groups: *groups, cold: *cold}
 	defer func() { err = errors.Join(err, c.remove()) }()
 	if err := c.start(ctx, *binary, *cores); err != nil {
 		return err

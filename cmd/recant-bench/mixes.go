@@ -32,9 +32,11 @@ type mix struct {
 var mixes = []mix{
 	{name: "usual"},
 	{name: "tiny", recordBytes: 150},
+	{name: "20-kb", recordBytes: 20_000},
 	{name: "large", recordBytes: 100_000, batch: 100},
 	{name: "random-keys", randomKeyBytes: 36},
 	{name: "long-keys", randomKeyBytes: 500},
+	{name: "batch-6", batch: 6},
 	{name: "batch-10", batch: 10},
 	{name: "batch-5000", batch: 5000},
 	{name: "read-heavy", reads: 10},

@@ -59,6 +59,9 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [storage-large](storage-large.md) | Data larger than memory, and restarts |
 | [live-state](live-state.md) | One read for a cold value, at any age |
 | [cold-data](cold-data.md) | What a change asks of the disk, and who goes first there |
+| [work-by-node](work-by-node.md) | The roofline for cold data on many groups, one turn and one wave for a node's parts, and what is next |
+| [kits-without-copies](kits-without-copies.md) | Writing less for a change, against a second read |
+| [packed-reads](packed-reads.md) | Sending cold values as they are stored |
 | [history-after-growth](history-after-growth.md) | One copy of a split group's history on each node, and few such nodes |
 | [archived-indexes](archived-indexes.md) | Packing the rows of archived history, and archiving its index of reads |
 | [archive-upkeep](archive-upkeep.md) | Fewer background reads for the floor, followers' kits and the scrub, and Pebble's filters |

@@ -77,6 +77,8 @@ type Options struct {
 	DirectUpTo int
 	// SearchAllowance lets a trace search the indexes at up to that cost, where reading all history would be cheaper.
 	SearchAllowance int64
+	// FewScans is how many declared scans a search has every group judge, where the driver judges more. Zero is the default.
+	FewScans int
 }
 
 func (o Options) withDefaults() Options {

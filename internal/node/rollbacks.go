@@ -51,13 +51,13 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	linker := link.New(rt, b, terms, rollbacks, history, o.Store.CacheBytes)
 	decider := decide.New(rt, b, terms, rollbacks, recs.Transactions())
 	indexes := index.New(rt, host, recs, rollbacks, terms, o.ConflictMarkBytes)
-	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance})
+	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, log, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance, FewScans: o.FewScans})
 	finder := linked.New(rt, b, indexes, history)
 	lists := list.New(rt, b, recs, rollbacks, traces, indexes, finder)
 	planner := plan.New(rt, b, terms, recs, rollbacks, lists)
 	undoers := undone.New(rt, rollbacks, decider, planner)
 	drive.Register(drive.Deps{
-		Router: rt, Terms: terms, System: sys, Rollbacks: rollbacks, Linker: linker, Decider: decider, Trace: traces, Planner: planner, Undone: undoers,
+		Router: rt, Log: log, Terms: terms, System: sys, Rollbacks: rollbacks, Linker: linker, Decider: decider, Trace: traces, Planner: planner, Undone: undoers,
 	})
 	requests := rollback.New(rollback.Deps{
 		Router: rt, Log: log, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,

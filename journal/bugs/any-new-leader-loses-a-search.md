@@ -10,6 +10,5 @@
 - **Not built:** Merging the old rounds into a few would be quicker, but a late copy of an old request could then be taken for a merged one. Starting all groups again from the known versions sends them to every node again.
   Putting handovers off for longer leaves people on slow leaders, and does not cover lost machines. Windows that grow over a long history would shorten the fallback, and are untried.
 - **Test:** `sim.TestASearchOutlastsAGroupsLeaders`, and `replay_test.go` in `rollback/trace`. A model that did not write the change saw 364 rejoins on real processes, with every list exact.
-- **Open:** A new driver or a split still loses the search. That costs time and no answer, as windows then keep their progress. `trace.TestASearchOutlastsItsDriver` is expected to fail.
-  Two fixes were weighed, and neither was built. Heirs could be sent the requests again, if a replay's news joined the next round in place of being compared.
-  A driver could save the tainted versions for the next one's first round. That shortens a chain, but not a search whose rounds are limited by their size, as this one's were.
+- **That was not enough.** A new driver, a split or a few seconds without a majority still lost the search, and each replay held up every group. On 2 billion records no search ended.
+  [A log of news](../undo-cliffs.md) has replaced the replay, and `party_test.go` its tests. `trace.TestASearchOutlastsItsDriver` now passes, and `sim.TestAFaultCostsASearchOnlyWhatItLost` has all four faults.

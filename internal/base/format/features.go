@@ -16,6 +16,16 @@ const (
 
 	// RetracedPlans is a second trace of each plan that was made before format 4.
 	RetracedPlans Feature = 5
+	// KeptSearches lets a new driver go on with the search that the groups hold.
+	KeptSearches Feature = 5
+	// PolledSteps lets a driver ask after a group that is at work without waiting for it, or sending its request again.
+	PolledSteps Feature = 5
+	// ShortHashes has a search tell the groups of tainted versions by part of their keys' hashes.
+	ShortHashes Feature = 5
+	// StandIns lets a group's new leader go on with a search before it has repeated the last one's work.
+	StandIns Feature = 5
+	// JoinedScans has the driver judge a search's scans, where there are many.
+	JoinedScans Feature = 5
 
 	// The store.
 

@@ -28,6 +28,15 @@ func (rt *Router) hopTo(target cluster.NodeID, refused []cluster.NodeID) hop {
 	return hop{node: target}
 }
 
+// Hops returns about how many messages this node sends to reach all the nodes.
+func (rt *Router) Hops() int {
+	nodes := len(rt.Layout().Nodes)
+	if nodes <= rt.directUpTo {
+		return nodes
+	}
+	return 2*int(math.Ceil(math.Sqrt(float64(nodes)))) - 2
+}
+
 // relays yields the nodes through which one may reach another, the best first. If every node that
 // was asked for an audit called every other, a cluster of N would hold N² connections, and one core
 // would send N messages for each page. So the nodes are laid out in a square, by ID. Each calls its

@@ -7,14 +7,12 @@
 package rollbackpb
 
 import (
+	recantpb "github.com/harbor-mutual/recant/recantpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	recantpb "github.com/harbor-mutual/recant/recantpb"
 )
 
 const (
@@ -1045,6 +1043,8 @@ type StepRequest struct {
 	Settled uint64 `protobuf:"fixed64,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// For OPEN: a real pass may begin from its plan.
 	Adopt bool `protobuf:"varint,7,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	// For OPEN: a search that is under way is kept, and a SEARCH of the same range goes on with it. From format 5.
+	KeepSearch bool `protobuf:"varint,31,opt,name=keep_search,json=keepSearch,proto3" json:"keep_search,omitempty"`
 	// For OPEN and CLOSE: save before reporting.
 	Save bool `protobuf:"varint,8,opt,name=save,proto3" json:"save,omitempty"`
 	// The rollback is not planning or running. All such traces share one part of a node's time and memory.
@@ -1066,10 +1066,25 @@ type StepRequest struct {
 	// The most that the reply may name.
 	MaxTainted uint32 `protobuf:"varint,18,opt,name=max_tainted,json=maxTainted,proto3" json:"max_tainted,omitempty"`
 	// The reply is to have the group's verdicts. The first such request has all the step's scans.
-	Judge         bool                  `protobuf:"varint,19,opt,name=judge,proto3" json:"judge,omitempty"`
-	Scans         []*recantpb.ScanRange `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`
-	Repairs       []*Repair             `protobuf:"bytes,30,rep,name=repairs,proto3" json:"repairs,omitempty"`
-	Verdicts      []*Verdict            `protobuf:"bytes,21,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Judge    bool                  `protobuf:"varint,19,opt,name=judge,proto3" json:"judge,omitempty"`
+	Scans    []*recantpb.ScanRange `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`
+	Repairs  []*Repair             `protobuf:"bytes,30,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Verdicts []*Verdict            `protobuf:"bytes,21,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The rest are from format 5.
+	// For SEARCH: the scans that are not lookups are to come as plain_scans, however many there are.
+	Join bool `protobuf:"varint,32,opt,name=join,proto3" json:"join,omitempty"`
+	// For SEARCH: an earlier leader has named the group's own share, so it looks only for the readers of news. It is never closed.
+	OnlyReaders bool `protobuf:"varint,38,opt,name=only_readers,json=onlyReaders,proto3" json:"only_readers,omitempty"`
+	// For ROUND: from now on, replies are to have the periods of the tainted versions under these prefixes.
+	PeriodsUnder []string `protobuf:"bytes,33,rep,name=periods_under,json=periodsUnder,proto3" json:"periods_under,omitempty"`
+	// For ROUND: the first tainted versions that some plain scans read.
+	Hits []byte `protobuf:"bytes,34,opt,name=hits,proto3" json:"hits,omitempty"`
+	// For ROUND: how many of its last bytes each hash in tainted lacks. Replies then say what they have relied on.
+	HashCut uint32 `protobuf:"varint,37,opt,name=hash_cut,json=hashCut,proto3" json:"hash_cut,omitempty"`
+	// How long to wait for the work before replying that it is pending, if not as long as usual.
+	WaitMicros uint32 `protobuf:"varint,35,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
+	// Asks after a request that was pending. It has only that one's pass, step, turn and at_rest.
+	Poll          bool `protobuf:"varint,36,opt,name=poll,proto3" json:"poll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1164,13 @@ func (x *StepRequest) GetSettled() uint64 {
 func (x *StepRequest) GetAdopt() bool {
 	if x != nil {
 		return x.Adopt
+	}
+	return false
+}
+
+func (x *StepRequest) GetKeepSearch() bool {
+	if x != nil {
+		return x.KeepSearch
 	}
 	return false
 }
@@ -1272,6 +1294,55 @@ func (x *StepRequest) GetVerdicts() []*Verdict {
 	return nil
 }
 
+func (x *StepRequest) GetJoin() bool {
+	if x != nil {
+		return x.Join
+	}
+	return false
+}
+
+func (x *StepRequest) GetOnlyReaders() bool {
+	if x != nil {
+		return x.OnlyReaders
+	}
+	return false
+}
+
+func (x *StepRequest) GetPeriodsUnder() []string {
+	if x != nil {
+		return x.PeriodsUnder
+	}
+	return nil
+}
+
+func (x *StepRequest) GetHits() []byte {
+	if x != nil {
+		return x.Hits
+	}
+	return nil
+}
+
+func (x *StepRequest) GetHashCut() uint32 {
+	if x != nil {
+		return x.HashCut
+	}
+	return 0
+}
+
+func (x *StepRequest) GetWaitMicros() uint32 {
+	if x != nil {
+		return x.WaitMicros
+	}
+	return 0
+}
+
+func (x *StepRequest) GetPoll() bool {
+	if x != nil {
+		return x.Poll
+	}
+	return false
+}
+
 type StepResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The group is still at work, and is to be asked again.
@@ -1286,14 +1357,22 @@ type StepResponse struct {
 	// For READ, where the window ends. For OPEN and CLOSE, how far the part has saved.
 	Through    uint64 `protobuf:"fixed64,6,opt,name=through,proto3" json:"through,omitempty"`
 	Checkpoint []byte `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// For OPEN with keep_search: where the range of the search that was kept ends.
+	SearchesTo uint64 `protobuf:"fixed64,21,opt,name=searches_to,json=searchesTo,proto3" json:"searches_to,omitempty"`
 	// For READ: the window's size, and the reads that its changes declared.
 	Bytes   uint64   `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Reads   []*Reads `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
 	Tainted []byte   `protobuf:"bytes,10,opt,name=tainted,proto3" json:"tainted,omitempty"`
 	// For BEGIN and SEARCH: the scans that the group's changes declared.
-	Scans         []*recantpb.ScanRange `protobuf:"bytes,11,rep,name=scans,proto3" json:"scans,omitempty"`
-	Repairs       []*Repair             `protobuf:"bytes,20,rep,name=repairs,proto3" json:"repairs,omitempty"`
-	Verdicts      []*Verdict            `protobuf:"bytes,12,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Scans    []*recantpb.ScanRange `protobuf:"bytes,11,rep,name=scans,proto3" json:"scans,omitempty"`
+	Repairs  []*Repair             `protobuf:"bytes,20,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Verdicts []*Verdict            `protobuf:"bytes,12,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// These are for a search, from format 5. With more, they did not all fit.
+	// Versions that were read and were taken for tainted ones by part of their hashes, with the whole hashes.
+	Relied        []byte `protobuf:"bytes,25,opt,name=relied,proto3" json:"relied,omitempty"`
+	PlainScans    []byte `protobuf:"bytes,22,opt,name=plain_scans,json=plainScans,proto3" json:"plain_scans,omitempty"`
+	Periods       []byte `protobuf:"bytes,23,opt,name=periods,proto3" json:"periods,omitempty"`
+	More          bool   `protobuf:"varint,24,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,6 +1456,13 @@ func (x *StepResponse) GetCheckpoint() []byte {
 	return nil
 }
 
+func (x *StepResponse) GetSearchesTo() uint64 {
+	if x != nil {
+		return x.SearchesTo
+	}
+	return 0
+}
+
 func (x *StepResponse) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
@@ -1417,6 +1503,34 @@ func (x *StepResponse) GetVerdicts() []*Verdict {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *StepResponse) GetRelied() []byte {
+	if x != nil {
+		return x.Relied
+	}
+	return nil
+}
+
+func (x *StepResponse) GetPlainScans() []byte {
+	if x != nil {
+		return x.PlainScans
+	}
+	return nil
+}
+
+func (x *StepResponse) GetPeriods() []byte {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *StepResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Repair is a write or a transaction that made resolves, and declared scans.
@@ -2905,7 +3019,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xdb\x06\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xbc\b\n" +
 	"\vStepRequest\x12/\n" +
 	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
 	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
@@ -2913,7 +3027,9 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\x06R\x04step\x12\x12\n" +
 	"\x04turn\x18\x05 \x01(\rR\x04turn\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x06R\asettled\x12\x14\n" +
-	"\x05adopt\x18\a \x01(\bR\x05adopt\x12\x12\n" +
+	"\x05adopt\x18\a \x01(\bR\x05adopt\x12\x1f\n" +
+	"\vkeep_search\x18\x1f \x01(\bR\n" +
+	"keepSearch\x12\x12\n" +
 	"\x04save\x18\b \x01(\bR\x04save\x12\x17\n" +
 	"\aat_rest\x18\x17 \x01(\bR\x06atRest\x12\x14\n" +
 	"\x05after\x18\t \x01(\x06R\x05after\x12\x13\n" +
@@ -2933,7 +3049,15 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05judge\x18\x13 \x01(\bR\x05judge\x12*\n" +
 	"\x05scans\x18\x14 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x121\n" +
 	"\arepairs\x18\x1e \x03(\v2\x17.recant.rollback.RepairR\arepairs\x124\n" +
-	"\bverdicts\x18\x15 \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"E\n" +
+	"\bverdicts\x18\x15 \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\x12\x12\n" +
+	"\x04join\x18  \x01(\bR\x04join\x12!\n" +
+	"\fonly_readers\x18& \x01(\bR\vonlyReaders\x12#\n" +
+	"\rperiods_under\x18! \x03(\tR\fperiodsUnder\x12\x12\n" +
+	"\x04hits\x18\" \x01(\fR\x04hits\x12\x19\n" +
+	"\bhash_cut\x18% \x01(\rR\ahashCut\x12\x1f\n" +
+	"\vwait_micros\x18# \x01(\rR\n" +
+	"waitMicros\x12\x12\n" +
+	"\x04poll\x18$ \x01(\bR\x04poll\"E\n" +
 	"\x02Do\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
@@ -2941,7 +3065,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x03\x12\t\n" +
 	"\x05ROUND\x10\x04\x12\t\n" +
-	"\x05CLOSE\x10\x05\"\xae\x03\n" +
+	"\x05CLOSE\x10\x05\"\xb6\x04\n" +
 	"\fStepResponse\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
@@ -2951,14 +3075,21 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\athrough\x18\x06 \x01(\x06R\athrough\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\a \x01(\fR\n" +
-	"checkpoint\x12\x14\n" +
+	"checkpoint\x12\x1f\n" +
+	"\vsearches_to\x18\x15 \x01(\x06R\n" +
+	"searchesTo\x12\x14\n" +
 	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12,\n" +
 	"\x05reads\x18\t \x03(\v2\x16.recant.rollback.ReadsR\x05reads\x12\x18\n" +
 	"\atainted\x18\n" +
 	" \x01(\fR\atainted\x12*\n" +
 	"\x05scans\x18\v \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x121\n" +
 	"\arepairs\x18\x14 \x03(\v2\x17.recant.rollback.RepairR\arepairs\x124\n" +
-	"\bverdicts\x18\f \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\"`\n" +
+	"\bverdicts\x18\f \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\x12\x16\n" +
+	"\x06relied\x18\x19 \x01(\fR\x06relied\x12\x1f\n" +
+	"\vplain_scans\x18\x16 \x01(\fR\n" +
+	"plainScans\x12\x18\n" +
+	"\aperiods\x18\x17 \x01(\fR\aperiods\x12\x12\n" +
+	"\x04more\x18\x18 \x01(\bR\x04more\"`\n" +
 	"\x06Repair\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12*\n" +

@@ -13,8 +13,9 @@
 //
 // A group comes by a step's events in one of two ways, and both give the same spans. A search (search.go) asks
 // the indexes, and costs what the damage costs. Where history is short, or much of it is damaged, it is cheaper
-// to read all of it, a window at a time (window.go).
+// to read all of it, a window at a time (window.go). The driver chooses by time (choice.go).
 //
-// Spans follow from history alone, so nothing of a step is durable. If a group loses its part of one, the driver
-// begins again from the lowest watermark, and the groups that are ahead take no event twice.
+// Spans follow from history alone, so nothing of a step is durable. A group that loses its part of a search does that
+// part again (party.go). If it loses a window, the driver begins again from the lowest watermark, and the groups that
+// are ahead take no event twice.
 package trace

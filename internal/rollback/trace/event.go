@@ -87,8 +87,8 @@ type events struct {
 	list     []event
 	text     []byte
 	scanners []scanner
-	// scanBytes is what the scans count for.
-	scanBytes int
+	// scans counts theirs, and scanBytes is what those count for.
+	scans, scanBytes int
 	// bereft has, for each event with a lost read, that read.
 	bereft map[uint32]cause
 	// lagging are the changes that took effect before their versions, as most of a transaction's do.
@@ -180,7 +180,7 @@ func (x *events) fill(number uint32, kind Kind, c *change.Change) *event {
 			own, bytes := s.Clone()
 			scans[i], x.scanBytes = own, x.scanBytes+bytesPerScan+bytes
 		}
-		x.scanners = append(x.scanners, scanner{number, scans})
+		x.scanners, x.scans = append(x.scanners, scanner{number, scans}), x.scans+len(scans)
 	}
 	return e
 }

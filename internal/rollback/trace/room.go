@@ -15,7 +15,7 @@ type Memory struct {
 	Keys int64
 	// BacklogBytes is for the spans that wait to be saved. Past it, each part saves its own as soon as it can.
 	BacklogBytes int64
-	// SearchBytes is for the events that searches have found. One that needs more gives up.
+	// SearchBytes is for the events that searches have found, and one that needs more gives up. What they leave takes passes' own events in windows.
 	SearchBytes int64
 	// WindowBytes is for the windows, in whichever groups, of the traces that the node drives. As it runs out they get smaller.
 	WindowBytes int64
@@ -36,6 +36,40 @@ func (h *held) of(atRest bool) *atomic.Int64 {
 		return &h.atRest
 	}
 	return &h.underWay
+}
+
+// lease is one step's part of SearchBytes.
+type lease struct {
+	all        *atomic.Int64
+	most, held int64
+}
+
+func (m *Memory) newLease(atRest bool) lease {
+	return lease{all: m.searches.of(atRest), most: m.SearchBytes}
+}
+
+// raise reports whether there is room for the lease to be so many bytes.
+func (c *lease) raise(bytes int64) bool {
+	const grain = 1 << 16
+	if bytes <= c.held {
+		return true
+	}
+	more := bytes - c.held + grain
+	if c.all == nil {
+		return false
+	} else if c.all.Add(more) > c.most {
+		c.all.Add(-more)
+		return false
+	}
+	c.held += more
+	return true
+}
+
+func (c *lease) release() {
+	if c.held > 0 {
+		c.all.Add(-c.held)
+	}
+	c.held = 0
 }
 
 // leastWindowBytes is for each group when there is no room. Nobody waits for room, as a step can last for hours.

@@ -99,8 +99,27 @@ func (s *step) blame(number uint32, c cause) {
 	}
 }
 
+// first returns the step's first reply.
+func (s *step) first(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	scans, repairs, err := s.declaredScans(ctx, req)
+	if search, ok := s.finder.(*search); ok && err == nil && req.GetJoin() {
+		err = search.listPlainScans(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	resp, err := s.news(ctx, req)
+	if err == nil {
+		resp.Scans, resp.Repairs = scans, repairs
+	}
+	return resp, err
+}
+
 // round takes the other groups' news.
 func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	if _, searching := s.finder.(*search); req.GetHashCut() > 0 && !searching {
+		return nil, errMalformed
+	}
 	if len(req.GetTainted()) > 0 {
 		of, err := s.part.soughtIn(ctx, req)
 		if err != nil {
@@ -112,6 +131,11 @@ func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse
 	}
 	if err := s.hearOfScans(ctx, req); err != nil {
 		return nil, err
+	}
+	if search, ok := s.finder.(*search); ok {
+		if err := search.hearOfJoin(ctx, req); err != nil {
+			return nil, err
+		}
 	}
 	resp, err := s.news(ctx, req)
 	if err == nil && req.GetJudge() {
@@ -129,7 +153,11 @@ func (s *step) news(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse,
 		return nil, err
 	}
 	s.fresh.sort(s.part.pace(ctx))
-	return &pb.StepResponse{Tainted: s.fresh.take(max(int(req.GetMaxTainted()), 1))}, nil
+	resp := &pb.StepResponse{Tainted: s.fresh.take(max(int(req.GetMaxTainted()), 1))}
+	if search, ok := s.finder.(*search); ok {
+		search.tell(resp, shareOf(req)/4, s.part.pace(ctx))
+	}
+	return resp, nil
 }
 
 // ordered returns the events above a time that can change or count for something, by version.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -132,12 +133,13 @@ func traceEach(t *testing.T, n uint64, length int64, newModel func(seed uint64, 
 				if rng.IntN(8) == 0 {
 					m.split(t, 2*rng.Uint32N(m.shards/2))
 				}
-				for err := errInjected; err != nil; {
+				for err, drivers := errInjected, 0; err != nil; {
 					if err = d.Advance(t.Context(), upTo, true, func() {}); err != nil && !errors.Is(err, errInjected) {
 						t.Fatal(err)
 					}
-					if err != nil && rng.IntN(2) == 0 {
+					if err != nil && rng.IntN(2) == 0 && (!m.unhurried || drivers < 5) { // slow groups take more calls than a driver would last
 						d, upTo = m.driver(t), upTo-hlc.Timestamp(rng.IntN(int(min(upTo, 30))))
+						d.Inherited, drivers = m.format == format.Newest, drivers+1
 					}
 				}
 				saved := d.Saved()

@@ -24,52 +24,87 @@ type hearing struct {
 	// scans are numbered by their places. They are sent with the first request to judge them.
 	scans   []*recantpb.ScanRange
 	repairs []*pb.Repair
-	first   []string
-	sent    bool
+	known   map[change.Scan]bool
+	named   map[callName]bool
+	// join has a search's plain scans, unless there turn out to be no more than few.
+	join join
+	few  int
+	// sent says that the groups have been told of the scans. moved has the verdicts that have yet to be announced.
+	sent  bool
+	first []string
+	moved map[uint32]*pb.Verdict
 	// judging says that the last request was one to judge.
 	judging bool
 }
 
-// newHearing takes the groups' first replies in a step.
-func newHearing(groups Groups, replies Replies) *hearing {
-	h, known, named, again := &hearing{}, map[change.Scan]bool{}, map[callName]bool{}, 0
-	for _, g := range groups.IDs {
-		for _, scan := range replies[g].GetScans() {
-			if s := change.ScanOf(scan); !known[s] {
-				known[s], h.scans = true, append(h.scans, scan)
-			}
-		}
-		for _, r := range replies[g].GetRepairs() {
-			if !named[nameOf(r)] {
-				named[nameOf(r)], h.repairs, again = true, append(h.repairs, r), again+len(r.GetScans())
-			}
-		}
-	}
-	h.first = make([]string, len(h.scans)+again)
-	return h
+func newHearing(few int) *hearing {
+	return &hearing{known: map[change.Scan]bool{}, named: map[callName]bool{}, moved: map[uint32]*pb.Verdict{}, few: few}
 }
 
-// next adds to a round's request, and reports whether the scans call for that round.
-func (h *hearing) next(replies Replies, req *pb.StepRequest) (bool, error) {
-	moved := map[uint32]*pb.Verdict{}
-	for _, reply := range replies {
-		for _, v := range reply.GetVerdicts() {
-			if int(v.GetScan()) >= len(h.first) {
-				return false, errMalformed
-			}
-			if first := &h.first[v.GetScan()]; *first == "" || v.GetRead().GetKey() < *first {
-				*first, moved[v.GetScan()] = v.GetRead().GetKey(), v
-			}
+// hear takes the scans that a group's first replies have, and the verdicts and periods of any other.
+func (h *hearing) hear(reply *pb.StepResponse, pace func()) error {
+	before := len(h.scans) + len(h.repairs)
+	for _, scan := range reply.GetScans() {
+		if s := change.ScanOf(scan); !h.known[s] {
+			h.known[s], h.scans = true, append(h.scans, scan)
 		}
 	}
-	for _, v := range moved {
+	for _, r := range reply.GetRepairs() {
+		if !h.named[nameOf(r)] {
+			h.named[nameOf(r)], h.repairs = true, append(h.repairs, r)
+		}
+	}
+	if h.sent && len(h.scans)+len(h.repairs) > before {
+		return errOtherTaint
+	}
+	for _, v := range reply.GetVerdicts() {
+		if int(v.GetScan()) >= len(h.first) {
+			return errMalformed
+		}
+		if first := &h.first[v.GetScan()]; *first == "" || v.GetRead().GetKey() < *first {
+			*first, h.moved[v.GetScan()] = v.GetRead().GetKey(), v
+		}
+	}
+	return h.join.hear(reply.GetPlainScans(), reply.GetPeriods(), pace)
+}
+
+func (h *hearing) isEmpty() bool { return len(h.scans)+len(h.repairs)+len(h.join.scans) == 0 }
+
+// hasNews reports whether the groups have yet to be told of some verdict or hit.
+func (h *hearing) hasNews() bool { return len(h.moved)+len(h.join.hits) > 0 }
+
+// next adds to a round's request, and reports whether that has anything to say. atRest says that every group
+// has answered all before it, and has no more to tell. room is the bytes for hits.
+func (h *hearing) next(req *pb.StepRequest, atRest bool, room int, pace func()) bool {
+	for _, v := range h.moved {
 		req.Verdicts = append(req.Verdicts, v)
 	}
-	req.Judge = len(h.scans) > 0 && !h.judging && len(req.GetTainted()) == 0
-	if h.judging = req.GetJudge(); h.judging && !h.sent {
-		req.Scans, req.Repairs, h.sent = h.scans, h.repairs, true
+	clear(h.moved)
+	req.Hits = h.join.takeHits(room)
+	if atRest = atRest && len(req.GetTainted())+len(req.GetHits()) == 0; atRest && !h.sent {
+		h.send(req, pace)
 	}
-	return h.judging || len(moved) > 0, nil
+	req.Judge = atRest && len(h.first) > 0 && !h.judging
+	if !req.GetJudge() && len(req.GetTainted())+len(req.GetVerdicts())+len(req.GetHits())+len(req.GetPeriodsUnder()) == 0 {
+		return false
+	}
+	h.judging = req.GetJudge()
+	return true
+}
+
+func (h *hearing) send(req *pb.StepRequest, pace func()) {
+	if len(h.join.scans) > max(h.few, 0) {
+		req.PeriodsUnder = h.join.begin(pace)
+	} else {
+		for _, scan := range h.join.handBack() {
+			h.scans = append(h.scans, scan.Proto())
+		}
+	}
+	questions := len(h.scans)
+	for _, r := range h.repairs {
+		questions += len(r.GetScans())
+	}
+	req.Scans, req.Repairs, h.first, h.sent = h.scans, h.repairs, make([]string, questions), true
 }
 
 // judged is a group's part.
@@ -105,12 +140,12 @@ const (
 	maxSearchedScans = 1 << 13
 )
 
-// scansUpTo returns those that the events declared, each once.
-func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
+// scansUpTo returns those that the events declared, each once, or only the lookups among them.
+func (x *events) scansUpTo(upTo hlc.Timestamp, onlyLookups bool) (scans []*recantpb.ScanRange) {
 	known, late := map[change.Scan]bool{}, x.overhanging(upTo)
 	for _, c := range x.scanners {
 		for _, scan := range c.scans {
-			if !known[scan] && (x.list[c.number].version <= upTo || late[c.number]) {
+			if (scan.IsLookup() || !onlyLookups) && !known[scan] && (x.list[c.number].version <= upTo || late[c.number]) {
 				known[scan], scans = true, append(scans, scan.Proto())
 			}
 		}
@@ -118,9 +153,9 @@ func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
 	return scans
 }
 
-// declaredScans returns the step's. A search gives up if they pass the group's share of a message.
-func (s *step) declaredScans(ctx context.Context, share int) ([]*recantpb.ScanRange, []*pb.Repair, error) {
-	scans := s.scansUpTo(s.UpTo)
+// declaredScans returns those that every group may have to judge. A search gives up if they pass the group's share of a message.
+func (s *step) declaredScans(ctx context.Context, req *pb.StepRequest) ([]*recantpb.ScanRange, []*pb.Repair, error) {
+	scans, share := s.scansUpTo(s.UpTo, req.GetJoin()), shareOf(req)
 	repairs, err := s.scanningRepairs(ctx)
 	count := len(scans)
 	for _, r := range repairs {
@@ -134,7 +169,7 @@ func (s *step) declaredScans(ctx context.Context, share int) ([]*recantpb.ScanRa
 
 func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 	j, pace := &s.judged, s.part.pace(ctx)
-	if n := len(req.GetScans()); n > 0 {
+	if n := len(req.GetScans()); n > 0 || len(req.GetPeriodsUnder()) > 0 {
 		*j = judged{scans: make([]question, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n), shown: map[hlc.Timestamp]map[string]hlc.Timestamp{}}
 		j.ofOwnPast = map[uint32][]change.Scan{}
 		numbers := make(map[change.Scan]int, n)

@@ -32,6 +32,10 @@ type Window struct {
 	// fixed is what its late changes take: those that lie across either end of the range, between their commit times and
 	// their versions. A shorter window would have them too, so they do not count towards filling it.
 	fixed load
+	// own is what the pass's decisions and reverts take. Each group makes those in bursts of its own, and each burst would end a
+	// window for all. They send nothing, so they do not count towards filling it either, as long as lease has room for them.
+	own   int
+	lease lease
 
 	// inbound are the reads of its own keys, as they came, and oldReads those of them that name a version below the range.
 	inbound   []*pb.Reads
@@ -65,7 +69,14 @@ type load struct{ held, sent int }
 
 // filling returns the load of all but the late changes.
 func (w *Window) filling() load {
-	return load{w.Bytes() - w.fixed.held, w.readBytes + w.scanBytes - w.fixed.sent}
+	return load{w.Bytes() - w.fixed.held - w.own, w.readBytes + w.scanBytes - w.fixed.sent}
+}
+
+// setAside is for the pass's own events, which were added since the window held so many bytes.
+func (w *Window) setAside(before int) {
+	if own := w.own + w.Bytes() - before; w.lease.raise(int64(own)) {
+		w.own = own
+	}
 }
 
 // NewWindow returns an empty window.
@@ -114,6 +125,7 @@ func (w *Window) reserve(changes int) {
 
 // recycle is for a window that nothing uses any more.
 func (w *Window) recycle() {
+	w.lease.release()
 	*w = Window{events: events{list: w.list[:1], text: w.text[:1]}, reads: w.reads[:0], oldReads: w.oldReads[:0]}
 	spareWindows.Put(w)
 }
@@ -129,18 +141,22 @@ func (w *Window) fillFrom(ctx context.Context, source Source, pacer Pacer, r sto
 		if err := cmp.Or(err, pacer.Step(ctx)); err != nil {
 			return err
 		}
-		if w.addDecision(d); w.Bytes() > maxBytes/2 {
+		before := w.Bytes()
+		w.addDecision(d)
+		if w.setAside(before); w.filling().held > maxBytes/2 {
 			w.UpTo = d.Stamp
 			break
 		}
 	}
 	w.firstChange = uint32(len(w.list))
 	take := func(c *change.Change, late bool) {
-		before := w.filling()
-		if w.noteLostRead(w.add(source.KindOf(c), c), source.LostRead(c)); late {
+		before, bytes, kind := w.filling(), w.Bytes(), source.KindOf(c)
+		if w.noteLostRead(w.add(kind, c), source.LostRead(c)); late {
 			after := w.filling()
 			w.fixed.held += after.held - before.held
 			w.fixed.sent += after.sent - before.sent
+		} else if kind == Undo {
+			w.setAside(bytes)
 		}
 	}
 	seen := 0

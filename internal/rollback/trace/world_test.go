@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -53,6 +55,13 @@ type world struct {
 	cut                                   hlc.Timestamp
 	plan                                  *world
 	atRest                                bool
+	format                                format.Number
+	fewScans, gaps                        int
+	log                                   *slog.Logger
+	// unhurried has some groups take many calls over a request.
+	unhurried bool
+	// hashCut, if set, replaces the driver's.
+	hashCut uint32
 	// lag is added to longestLag.
 	lag hlc.Timestamp
 
@@ -68,7 +77,7 @@ type world struct {
 
 func newWorld(groups, windowEvents int, seed uint64) *world {
 	w := &world{
-		shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, marks: marks.New(marks.NewRoom(1 << 40)),
+		format: format.Previous, shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, marks: marks.New(marks.NewRoom(1 << 40)),
 		roundBytes: min(windowEvents, 1<<20) * usualEventBytes * max(groups, windowsPart), maxBacklogBytes: plenty,
 		memory: &Memory{Keys: plenty, BacklogBytes: 1 << 40, SearchBytes: 1 << 40, WindowBytes: 1 << 40}, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
@@ -140,11 +149,12 @@ func (w *world) versionAt(key string, asOf hlc.Timestamp) hlc.Timestamp {
 // driver returns a new one, as a new leader of its group would have.
 func (w *world) driver(t testing.TB) *Driver {
 	t.Helper()
-	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes, Adopt: w.plan != nil, Memory: w.memory, AtRest: func() bool { return w.atRest }}
+	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes, Adopt: w.plan != nil, Memory: w.memory, FewScans: w.fewScans, Log: w.log, AtRest: func() bool { return w.atRest }}
 	d, err := NewDriver(c)
 	if err != nil {
 		t.Fatal(err)
 	}
+	d.hashCut = cmp.Or(w.hashCut, d.hashCut)
 	return d
 }
 
@@ -219,7 +229,7 @@ func (w *world) open() map[string]bool {
 }
 
 func (w *world) Groups() Groups {
-	all := Groups{Shards: w.shards}
+	all := Groups{Shards: w.shards, Format: w.format}
 	for _, g := range w.groups {
 		all.IDs, all.FirstShards = append(all.IDs, g.id), append(all.FirstShards, g.firstShard)
 	}
@@ -259,6 +269,9 @@ func (w *world) Call(ctx context.Context, reqs Requests) (Replies, error) {
 		if replies[id], err = g.handle(ctx, reqs[id]); err != nil {
 			return nil, err
 		}
+		if w.unhurried && w.rng.IntN(1+int(id%4*id%4)*3) > 0 {
+			replies[id] = &pb.StepResponse{Pending: true}
+		}
 	}
 	return replies, w.fault()
 }
@@ -279,7 +292,10 @@ type group struct {
 
 // handle repeats its last reply if it is asked the same again, as a leader does.
 func (g *group) handle(ctx context.Context, req *pb.StepRequest) (_ *pb.StepResponse, err error) {
-	if g.asked != req || g.reply == nil {
+	if g.asked.GetStep() != req.GetStep() || g.asked.GetTurn() != req.GetTurn() || g.reply == nil {
+		if req.GetPoll() {
+			return &pb.StepResponse{Lost: true}, nil
+		}
 		g.asked = req
 		g.reply, err = g.ownPart().Handle(ctx, req)
 	}
@@ -297,6 +313,7 @@ func (g *group) ownPart() *Part {
 	if w := g.world; g.part == nil {
 		c := Config{
 			Source: g, Repairs: w, Rows: g.rows, Pacer: w, Memory: w.memory, Cut: w.cut, Marks: w, MaxBacklogBytes: w.maxBacklogBytes, PackFrom: w.packFrom,
+			Gaps:    func() int { return w.gaps },
 			Confirm: func(context.Context) error { return w.fault() }, SpansSaved: func() { g.watched().Changed("rb", 0) },
 		}
 		if w.plan != nil {

@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -79,7 +80,7 @@ func (s *Tracer) handleStep(ctx context.Context, r *replica.Replica, req *pb.Ste
 	if t == nil {
 		return &pb.StepResponse{Lost: true}, nil
 	}
-	brief, cancel := context.WithTimeout(ctx, fanout.CallWork)
+	brief, cancel := context.WithTimeout(ctx, min(cmp.Or(time.Duration(req.GetWaitMicros())*time.Microsecond, fanout.CallWork), fanout.CallWork))
 	defer cancel()
 	select {
 	case <-t.done:
@@ -101,7 +102,7 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 	name := table.IndexRows(req.GetPass())
 	w := all.byRows[name]
 	if w == nil {
-		if req.GetDo() != pb.StepRequest_OPEN {
+		if req.GetDo() != pb.StepRequest_OPEN || req.GetPoll() {
 			return nil, nil
 		}
 		job := s.budget.Start(budget.Trace, "")
@@ -114,14 +115,22 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 	}
 	before := w.last
 	switch w.askedAt = time.Now(); {
+	case req.GetPoll() && before.step == req.GetStep() && before.number == req.GetTurn():
+		return w, before
+	case req.GetPoll():
+		return nil, nil
 	case before.step != req.GetStep():
 	case before.number == req.GetTurn() && (!before.over() || before.err == nil):
 		return w, before
 	case before.number > req.GetTurn():
 		return nil, nil
 	}
-	before.cancel()
 	ctx, cancel := context.WithCancel(all.lead.Ctx)
+	if req.GetKeepSearch() { // the work under way may be the search's
+		context.AfterFunc(ctx, before.cancel)
+	} else {
+		before.cancel()
+	}
 	t := &turn{step: req.GetStep(), number: req.GetTurn(), cancel: cancel, done: make(chan struct{})}
 	started := all.lead.Go(func() {
 		defer close(t.done)
@@ -179,6 +188,7 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
 		History: r.Store(), Repairs: lookup.Repairs{Lookup: s.lookup, Rollback: p.GetId()}, MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,
+		Gaps:    func() int { return len(s.rt.Layout().Gaps) },
 		Publish: func(overlay *trace.Overlay) { s.index.Publish(all.lead, p, overlay) },
 		Confirm: func(ctx context.Context) (err error) {
 			if _, err := r.Confirm(ctx); err != nil {

@@ -72,7 +72,7 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 	}
 	c := trace.DriverConfig{
 		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
-		LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
+		Log: s.log, FewScans: s.fewScans, LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
 	}
 	if !p.GetDry() && rec.State != record.Complete && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
 		old, err := table.HasOldTrace(lead.Replica, &pb.Pass{Id: p.GetId(), Dry: true})
@@ -94,7 +94,9 @@ func (t *Trace) run() {
 		select {
 		case <-t.woken:
 			ended, err := t.work(ctx)
-			if t.publish(err); !ended && ctx.Err() == nil {
+			// The driver of a pass that is under way will ask again, so the groups keep a search that one of them has interrupted.
+			goesOn := t.driver.Interrupted() && err != nil && t.underWay.Load() > 0
+			if t.publish(err); (!ended || t.driver.Interrupted()) && !goesOn && ctx.Err() == nil {
 				brief, cancel := context.WithTimeout(ctx, dropWithin)
 				t.driver.DropStep(brief)
 				cancel()
@@ -139,6 +141,7 @@ func (t *Trace) stop() {
 func (t *Trace) stopLocked() {
 	if t.traceTo, t.saveTo, t.needed = 0, 0, false; t.cancel != nil {
 		t.cancel()
+		wait.Nudge(t.woken) // to drop an interrupted search
 	}
 }
 

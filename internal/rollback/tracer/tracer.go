@@ -10,8 +10,10 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -40,8 +42,9 @@ type Index interface {
 type Limits struct {
 	// CacheBytes sizes what traces may hold: a quarter as much for each of the bounds in trace.Memory, and for the watched keys.
 	CacheBytes int64
-	// LeastAllowance is trace.DriverConfig's.
+	// These are trace.DriverConfig's. Zero FewScans is the default.
 	LeastAllowance int64
+	FewScans       int
 }
 
 const (
@@ -49,6 +52,8 @@ const (
 	leastBytes = 64 << 20
 	// With a large cache those may grow to mostRoundBytes.
 	mostRoundBytes = 512 << 20
+	// fewScans take a group about as long to judge as a turn takes.
+	fewScans = 1 << 12
 )
 
 // Tracer is one node's part in every trace.
@@ -60,6 +65,7 @@ type Tracer struct {
 	rollbacks *record.Store
 	lookup    *lookup.Lookup
 	index     Index
+	log       *slog.Logger
 
 	// progress is a call to a rollback's driver, and watch to the watcher. The others are to the groups that have the keys.
 	progress    *route.Method[*pb.TraceRequest, *pb.TraceResponse]
@@ -74,6 +80,7 @@ type Tracer struct {
 	scanTaint   *route.Method[*pb.ScanTaintRequest, *pb.ScanTaintResponse]
 
 	leastAllowance int64
+	fewScans       int
 	roundBytes     int
 	memory         trace.Memory
 	traces         term.Local[traces]
@@ -81,6 +88,8 @@ type Tracer struct {
 	watchers       term.Local[watcher]
 	watchRoom      atomic.Int64
 	recent         recent
+	// turn is how long a call to every group has lately taken.
+	turn atomic.Int64
 }
 
 // traces are those that one term has started to drive.
@@ -93,11 +102,12 @@ type traces struct {
 }
 
 // New registers the node's handlers.
-func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Records, rollbacks *record.Store, history *lookup.Lookup, index Index, limits Limits) *Tracer {
-	s := &Tracer{rt: rt, budget: b, terms: terms, system: sys, rollbacks: rollbacks, lookup: history, index: index, leastAllowance: limits.LeastAllowance}
+func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Records, rollbacks *record.Store, history *lookup.Lookup, index Index, log *slog.Logger, limits Limits) *Tracer {
+	s := &Tracer{rt: rt, budget: b, terms: terms, system: sys, rollbacks: rollbacks, lookup: history, index: index, log: log, leastAllowance: limits.LeastAllowance}
 	bytes := max(limits.CacheBytes/4, leastBytes)
 	s.roundBytes = int(min(max(bytes/2, leastBytes), mostRoundBytes))
 	s.memory = trace.Memory{Keys: bytes / trace.BytesPerKey, BacklogBytes: bytes, SearchBytes: bytes, WindowBytes: 2 * int64(s.roundBytes)}
+	s.fewScans = cmp.Or(limits.FewScans, fewScans)
 	s.watchRoom.Store(bytes)
 	s.recent.turn, s.recent.followers = make(chan struct{}, 1), map[*Follower]bool{}
 	s.traces = term.NewLocal(terms, func(lead *term.Term) *traces {

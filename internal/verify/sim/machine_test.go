@@ -74,6 +74,7 @@ func (m *machine) launch(excused bool) {
 		Store:        store.Options{CacheBytes: 1 << 20, MemoryBytes: w.memoryBytes, BlockBytes: w.blockBytes, SegmentBytes: w.segmentBytes, OpenSegments: cmp.Or(w.openSegments, 8), SettleTime: cmp.Or(w.settleTime, 4*time.Second)},
 		LogFileBytes: w.logFileBytes, RetainBytes: w.retainBytes, KeptLogBytes: w.keptLogBytes, DirectUpTo: w.directUpTo,
 		// These histories are too short to be worth a search. A third of the seeds always search, and a third give up halfway.
+		FewScans:        []int{0, -1}[w.seed/3%2],
 		SearchAllowance: []int64{0, 1 << 40, 12_000}[w.seed%3],
 	}
 	options.Store.RecentSegments = w.recentSegments

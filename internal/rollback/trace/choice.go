@@ -1,0 +1,116 @@
+package trace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/harbor-mutual/recant/internal/base/format"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// The choice is made again after firstLook windows, and each time that their number has doubled.
+const firstLook = 2
+
+// run is the windows that have been taken since the last choice, when so many changes were left.
+type run struct {
+	left           int64
+	windows, until int
+}
+
+// reach takes the parts to a time, by whichever way is the quicker.
+func (d *Driver) reach(ctx context.Context, upTo hlc.Timestamp, save bool, moved func()) error {
+	var last run
+	for reach := hlc.Max; d.least < upTo; moved() {
+		// Windows that a long chain has shortened are slow for its hops, which a search would take too.
+		if last.windows == last.until && d.Cluster.Shared(d.least) == nil && (last.until == 0 || d.stride == hlc.Max) {
+			p, err := d.choose(ctx, upTo, &last)
+			if p != nil {
+				if err = d.search(ctx, p, save && p.UpTo >= upTo); err == nil {
+					last = run{}
+					continue
+				}
+			}
+			if err != nil && !errors.Is(err, errTooDear) {
+				return err
+			}
+		}
+		if err := d.takeWindow(ctx, upTo, save, &reach); err != nil {
+			return err
+		}
+		last.windows++
+	}
+	return nil
+}
+
+// choose returns a search, or nil if it is quicker to read all the changes that are left. It begins the next run.
+func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*party, error) {
+	changes, err := d.Cluster.AboutChanges(ctx, store.Range{After: d.least, UpTo: upTo})
+	if err != nil {
+		return nil, err
+	}
+	d.groups.Turn = d.Cluster.Groups().Turn
+	// One group that fills its share ends a window for all. So if they are busy by turns, windows hold far less than they might.
+	perWindow := int64(min(d.RoundBytes*d.groups.scale()/usualEventBytes, maxSentBytes/usualReadBytes))
+	if last.windows > 0 && changes < last.left {
+		perWindow = min(perWindow, (last.left-changes)/int64(last.windows))
+	}
+	*last = run{left: changes, until: max(2*last.windows, firstLook)}
+	windows := d.groups.costOfWindows(changes, perWindow)
+	// A search begins at the targets every time, so it will cost no less than the last one, or than the damage known.
+	damage := int64(d.seen.Targets + d.seen.AfterCut + d.seen.Derived)
+	expected := d.groups.leastCostOfSearch(damage, d.roundBytes, d.cutOfHashes())
+	least := max(d.searchCost, expected)
+	// One that gives up has then added half to the cost. But it gets twice what the damage known would take, if that is less than windows.
+	allowance, held := max(windows/2, d.LeastAllowance), d.held
+	if damage > 0 && expected+expected/2 < windows {
+		allowance = max(allowance, 2*expected)
+	}
+	d.held = 0
+	d.note(0, "a trace chose its way", "way", map[bool]string{true: "search", false: "windows"}[allowance > least],
+		"changes", changes, "windows_would_take", timeOf(windows), "search_would_take_at_least", timeOf(least), "turn", d.groups.Turn)
+	if allowance <= least {
+		return nil, nil
+	}
+	start, err := d.startOf(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if held <= d.least || held < d.most {
+		held = 0
+	}
+	return d.newParty(store.Range{After: start, UpTo: cmp.Or(held, upTo)}, allowance), nil
+}
+
+func (d *Driver) cutOfHashes() uint32 {
+	if !d.groups.Format.Has(format.ShortHashes) {
+		return 0
+	}
+	return d.hashCut
+}
+
+// search takes the parts to the end of a party's range in one step, or returns errTooDear.
+func (d *Driver) search(ctx context.Context, p *party, save bool) error {
+	defer d.found.Store(0)
+	d.interrupted = nil
+	reports, err := p.run(ctx, func() bool {
+		// More than a window's worth of work may have been done, however few the events.
+		return save || d.fragile() || p.spent()*p.groups.sharing() > int64(d.patience*min(d.RoundBytes, patienceBytes)/usualEventBytes)
+	})
+	d.noteStep("search", &p.traffic, err, "turns", p.turns, "named", p.log.all.count, "rejoined", p.rejoined, "priced", timeOf(p.spent()), "allowed", timeOf(p.allowance))
+	_, interrupted := errors.AsType[interruption](err)
+	switch d.groups = p.groups; {
+	case interrupted:
+		d.interrupted = p
+	case errors.Is(err, errTooDear):
+		d.searchCost = 2 * p.allowance
+	case err != nil:
+		// If searches go on being lost, windows are the way that ends.
+		d.searchCost += p.spent()
+	default:
+		d.searchCost = p.spent()
+		return d.closed(ctx, reports, p.save)
+	}
+	return err
+}

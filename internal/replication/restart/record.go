@@ -37,12 +37,12 @@ type Record struct {
 	Floor EntryID
 	// LeastFloor is the lowest that a census may bring the floor. Zero says that it cannot come down.
 	LeastFloor EntryID
-	// CommittedFloor is as much of the floor as is known to be r.CommittedFloor. Zero stands for all of it.
+	// CommittedFloor is as much of the floor as is known to be committed. Zero stands for all of it.
 	CommittedFloor EntryID
-	// Known is the newest membership that is known to be r.CommittedFloor. It may be ahead of the log.
+	// Known is the newest membership that is known to be committed. It may be ahead of the log.
 	Known        *wire.Membership
 	Incarnations Incarnations
-	// Committed is the last entry that is known to be r.CommittedFloor. On disk it lags a little.
+	// Committed is the last entry that is known to be committed. On disk it lags a little.
 	Committed EntryID
 }
 

@@ -224,5 +224,6 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [The S3 library called hosts that nobody had named](bugs/s3-library-calls-unnamed-hosts.md).
 - [A restore in flight at a finalize brought back a bad value](bugs/restore-racing-finalize-hides-bad-value.md).
 - [A job and a list with one `as_of` went by different rules](bugs/job-and-list-disagree-on-old-as-of.md).
+- [A vouch that ended the upgrade spared the tokens of 0.1.0](bugs/vouch-spares-first-tokens.md).
 - [An old repair's scan opens more keys than the manual said](bugs/old-scan-opens-whole-transaction.md).
 - [A restore took the number of a recovery that had lost nothing](bugs/restore-takes-a-recoverys-number.md).

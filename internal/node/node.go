@@ -289,6 +289,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.signIn.Run(inner); return nil })
 	tasks.Go(func() error { return n.recordOrigin(inner, n.records) })
 	tasks.Go(func() error { n.service.PayDebts(inner); return nil })
+	tasks.Go(func() error { n.endUntraced(inner); return nil })
 	tasks.Go(func() error { n.keepOdometer(inner); return nil })
 	tasks.Go(func() error { return n.offerRescue(inner) })
 	tasks.Go(func() error { n.stopAtCrash(inner, stop); return nil })

@@ -122,17 +122,8 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 	if c.claims.Subject == cluster.Actor { // its changes pass a read-only cluster, and no backup is said to lack them
 		return nil, forbiddenf("%q is the name under which the cluster changes its own records; use another operator's token", cluster.Actor)
 	}
-	signer := s.deps.Signer
 	for range maxPolicyRaces {
-		adopted, _ := signer.Adopted()
-		old, err := s.systemRead(ctx, auth.PolicyKey, 0)
-		if err != nil {
-			return nil, err
-		}
-		if old.Version != 0 && old.Version < uint64(min(adopted, s.deps.Router.Layout().LastRecovery().At)) {
-			return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the record %s has yet to be repaired after a recovery; ask again", auth.PolicyKey)
-		}
-		p, err := signer.ParsePolicy(old.Value)
+		p, version, err := s.storedPolicy(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -147,7 +138,7 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 			return nil, err
 		}
 		w := c.systemPut(request, auth.PolicyKey, value, reason)
-		w.IfVersion = old.Version
+		w.IfVersion = version
 		switch result := s.deps.Records.Write(ctx, by, []*recantpb.Write{w})[0]; result.Error.GetCode() {
 		case recantpb.Code_CODE_UNSPECIFIED:
 			if request.ID() != 0 { // the version may be another attempt's, with a value of its own
@@ -164,6 +155,20 @@ func (s *Service) editPolicy(ctx context.Context, c Caller, request records.Requ
 		}
 	}
 	return nil, &recantpb.Error{Code: recantpb.Code_CODE_OVERLOADED, Message: "others keep changing who may sign in", RetryAfterMs: 100}
+}
+
+// storedPolicy returns the policy to edit, and its record's version.
+func (s *Service) storedPolicy(ctx context.Context) (*auth.Policy, uint64, error) {
+	adopted, _ := s.deps.Signer.Adopted()
+	stored, err := s.systemRead(ctx, auth.PolicyKey, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	if stored.Version != 0 && stored.Version < uint64(min(adopted, s.deps.Router.Layout().LastRecovery().At)) {
+		return nil, 0, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the record %s has yet to be repaired after a recovery; ask again", auth.PolicyKey)
+	}
+	p, err := s.deps.Signer.ParsePolicy(stored.Value)
+	return p, stored.Version, err
 }
 
 // edited changes p, and returns it as it is stored.

@@ -7,11 +7,15 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const tokensPage = 1000
+const (
+	tokensPage     = 1000
+	untracedReason = "release 0.1.0 noted no issuer for these tokens"
+)
 
 // revokeUntraced ends the tokens of release 0.1.0 that pass for the cluster's first. It writes nothing if there are none.
 func (s *Service) revokeUntraced(ctx context.Context, c Caller) error {
@@ -30,10 +34,32 @@ func (s *Service) revokeUntraced(ctx context.Context, c Caller) error {
 		return recantpb.Invalidf("this ends the tokens that release 0.1.0 issued to admin or rescue, with all that go back to them, and yours is among those. " +
 			"Replace them first, by the cluster's first token or a rescue token")
 	}
-	_, err = s.editPolicy(ctx, c, records.Request{}, "release 0.1.0 noted no issuer for these tokens", func(p *auth.Policy) error {
+	_, err = s.editPolicy(ctx, c, records.Request{}, untracedReason, func(p *auth.Policy) error {
 		_, err := s.revokeUntracedIn(ctx, p)
 		return err
 	})
+	return err
+}
+
+// EndUntraced makes one attempt at the same in the cluster's own name, for an upgrade that a recovery has finalized.
+func (s *Service) EndUntraced(ctx context.Context) error {
+	p, version, err := s.storedPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	if changed, err := s.revokeUntracedIn(ctx, p); !changed || err != nil {
+		return err
+	}
+	value, err := p.Encode(s.deps.Signer)
+	if err != nil {
+		return err
+	}
+	write := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: auth.PolicyKey, Value: value, IfVersion: version, Reason: untracedReason}
+	result := s.deps.Records.Write(ctx, records.Author{Subject: cluster.Actor}, []*recantpb.Write{write})[0]
+	if result.Error != nil {
+		return result.Error
+	}
+	_, err = s.adoptPolicy(ctx, result.Version, value)
 	return err
 }
 

@@ -50,6 +50,8 @@ const (
 
 	// NamedOpenLists refuses a gRPC request that changes records, unless it names the lists that it leaves open.
 	NamedOpenLists Feature = 5
+	// TracedTokensOnly ends the tokens of release 0.1.0 that pass for the cluster's first.
+	TracedTokensOnly Feature = 5
 	// Odometer is the cluster's running time, which heartbeats and tokens carry.
 	Odometer Feature = 5
 )

@@ -45,6 +45,15 @@ func (s site) wantUnchanged(name string, do func()) {
 	}
 }
 
+func (s site) awaitSavedUpgrade() {
+	for _, n := range s.Nodes {
+		s.eventually(n.Name+" has saved the new format", func() bool {
+			layout, _ := os.ReadFile(filepath.Join(s.Dir, n.Name, "layout"))
+			return strings.Contains(string(layout), fmt.Sprintf(`"format":%d`, lastFormat))
+		})
+	}
+}
+
 func TestAnOldClusterUpgradesOnlyWholeAndWhenAsked(t *testing.T) {
 	fromEachOldFormat(t, func(s site, old, this build) {
 		t, c := s.t, s.dial(s.Token)
@@ -71,12 +80,7 @@ func TestAnOldClusterUpgradesOnlyWholeAndWhenAsked(t *testing.T) {
 		})
 		s.upgrade(this)
 		wantCounted(t, c, counts)
-		for _, n := range s.Nodes {
-			s.eventually(n.Name+" has saved the new format", func() bool {
-				layout, _ := os.ReadFile(filepath.Join(s.Dir, n.Name, "layout"))
-				return strings.Contains(string(layout), fmt.Sprintf(`"format":%d`, lastFormat))
-			})
-		}
+		s.awaitSavedUpgrade()
 		s.killAll()
 		s.run(this, "local", "up") // it takes the flag only once
 		s.run(this, "cluster", "finalize")

@@ -76,6 +76,18 @@ scripts/count_change.py ./recant --cores 0,1:2,3:4,5:6,7:8,9:10,11:12,13:14,15:1
 
 **That comparison of `standard` was spoilt.** Two cold clusters were meant to run beside each build, on the same disk, and only those beside the new one started. It then carried 97,000 to 102,000 at a p99 of 72 to 271 ms,
 against 111,000 at 15 to 19. It must be run again alone.
+On a very busy machine, side by side on six cores, it took 102, 114 and 91 µs with the three changes switched off, and 98, 113 and 87 with them on.
+
+## Other shapes
+
+`recant-bench mixes -cold -groups 72 -records 50000 -duration 3s`, which checks its answers. The two variants ran side by side on six cores of that busy machine, once each. None of these was tuned to.
+
+| µs a change | Records of 150 bytes | Of 20 KB | Keys of 500 bytes, in no order | Batches of 6 | Ten reads for a write |
+| --- | --- | --- | --- | --- | --- |
+| The three changes off | 85 | 218 | 104 | 561 | 271 |
+| On | 60 | 165 | 78 | 518 | 255 |
+
+Batches of 6 are the worst by far: on 72 groups nearly every key has an entry of its own.
 
 ## Where the time goes now
 

@@ -23,6 +23,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [idle-cores](idle-cores.md) | A core for each busy thread, and work that waits for a lull |
 | [first-full-runs](first-full-runs.md) | `long` and `large` at full size, after the first steps of the redesign |
 | [overload](overload.md) | When a node refuses a batch, and what counts as load |
+| [strain](strain.md) | What a node does when jobs are far behind, why its cores still idle, and what is next for a zone's loss |
 | [where-time-goes](where-time-goes.md) | The main job at full size: each phase against its limit, and which machines are last |
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |

@@ -28,7 +28,19 @@ A wrong guess: that only spans and resolves change marks. A recovery that loses 
 
 ## What it gains by itself
 
-In the simulation a failover, a failback, a copy and two splits look up no mark.
+In the simulation a failover, a failback, a copy and two splits look up no mark, and no run of `scripts/weather.py` counted one.
+
+It was timed only together with [the jobs' share](strain.md#the-runs), which probably matters little at this rate. Growth at 15,000 changes a second, two checked runs each, in ms:
+
+| | Before | After |
+| --- | --- | --- |
+| Saves' p99 in the worst 10 s | 366; 218 | 103; **362** |
+| The same in the worst second | 483; 385 | 186; 469 |
+| Reads' p99 in the worst 10 s | 38; 25 | 14; 22 |
+| A job's chunk, p99 | 1,986; 1,082 | 315; 524 |
+
+**The aim of 150 ms held in one run of two.** Each run has one bad second, late on, about when the groups split. With no look-ups, its cause is another, and is not known.
+A split took up to 160 ms on a node of one core, and an heir begins with no cached heads.
 
 The price is up to three times the memory for marks, and that followers decode each save.
 

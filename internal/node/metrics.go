@@ -66,6 +66,12 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 	gauge("disk_free_bytes", "Free space on the data disk.", func() float64 { free, _ := h.DiskSpace(); return float64(free) })
 	gauge("background_cores", "The time that audits, rollbacks and copies may take beyond their reserves.", h.Budget.SpareCores)
 	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Namespace: "recant", Name: "batch_wait_seconds_total", Help: "Time in which some job's batch was waiting for its turn."},
+		func() float64 { return h.Budget.Waits().All.Seconds() }))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Namespace: "recant", Name: "batch_held_seconds_total", Help: "The part of that in which it waited for the disk, a lock or a quota, and not for a core."},
+		func() float64 { return h.Budget.Waits().Held.Seconds() }))
+	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Namespace: "recant", Name: "elections_won_total", Help: "Times that this node became a leader."},
 		func() float64 { return float64(h.Elections()) }))
 	registry.MustRegister(prometheus.NewCounterFunc(

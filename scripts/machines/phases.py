@@ -22,13 +22,13 @@ Line = dict[str, Any]
 # A phase begins at the first story with one line, and a client has finished it at another.
 PHASES = {
     "load": ("Using the given cluster", "finished loading"),
-    "ageing": ("Loaded ", "finished ageing"),
     "history": ("Writing a history", "finished writing history"),
     "reading records": ("Work stops", "finished reading records"),
-    "reading the sample": ("finished reading records", "finished reading the sample"),
-    "reading history": ("finished reading the sample", "finished reading history"),
+    "reading history": ("finished reading records", "finished reading history"),
     "check": ("Checking every answer", "finished checking"),
 }
+# The nodes count no items in the other phases.
+OF_ITEMS = ("load", "history", "reading records")
 WAITS_SHOWN = 8
 # Where goroutines wait for work, as some do for each connection. They hold nothing up.
 AT_REST = ("rawio.", "workers.", "cpu.", "peer.", "grpcserve.", "grpcapi.(*api).serveStream", "route.(*brief", "route.(*Router).serveBrief", "wait.Sleep")
@@ -128,7 +128,8 @@ def main() -> None:
             continue
         begin, end = min(at for m in clients if (at := m.said(begins))), max(finished.values())
         print(f"{name}, from {begin}: half, 90% and all of the clients had finished after {half_most_last([at - begin for at in finished.values()])} s")
-        print(f"  the servers after {half_most_last([m.last_served(begin, end + 2) - begin for m in servers])} s")
+        if name in OF_ITEMS:
+            print(f"  the servers after {half_most_last([m.last_served(begin, end + 2) - begin for m in servers])} s")
         last = sorted(clients, key=lambda m: finished[m.name])
         print("  the clients in that order, with cores withheld:", ", ".join(f"{m.mean('withheld', begin, finished[m.name]):.1f}" for m in last))
         show(servers, clients, args.tunnel, begin, quantile(finished.values(), 0.9))

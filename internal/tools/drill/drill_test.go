@@ -128,6 +128,9 @@ func TestABadJobSpreadThroughALongHistory(t *testing.T) {
 	if c.Sampled == nil || c.Sampled.OtherChanges < history/5 || c.Changes+c.Sampled.OtherChanges < records+history+r.Reverted {
 		t.Errorf("it checked %+v, and sampled %+v", c, c.Sampled)
 	}
+	if r.StaffReadP50MS <= 0 || r.AuditP50MS <= 0 || r.AuditP50MS > r.AuditP99MS {
+		t.Errorf("the median read took %v ms, and first pages %v ms with a p99 of %v", r.StaffReadP50MS, r.AuditP50MS, r.AuditP99MS)
+	}
 	if r.PlanS <= 0 || r.PlanS >= r.UndoS {
 		t.Errorf("the plan took %v s of the undo's %v", r.PlanS, r.UndoS)
 	}

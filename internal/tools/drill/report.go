@@ -37,6 +37,7 @@ type Report struct {
 	// The staff's p99 is that of the worst ten seconds.
 	StaffP50MS     float64 `json:"staff_p50_ms"`
 	StaffP99MS     float64 `json:"staff_p99_ms"`
+	StaffReadP50MS float64 `json:"staff_read_p50_ms"`
 	StaffReadP99MS float64 `json:"staff_read_p99_ms"`
 	// A save's own wait counts from when it was sent, with its retries, and so leaves out late reads.
 	OwnSaveP50MS float64 `json:"staff_own_p50_ms"`
@@ -44,6 +45,7 @@ type Report struct {
 	// LagP99MS is how late the drill itself was in sending the staff's saves. Their waits include it.
 	LagP99MS       float64 `json:"drill_lag_p99_ms"`
 	ChunkP99MS     float64 `json:"job_chunk_p99_ms"`
+	AuditP50MS     float64 `json:"audit_p50_ms"`
 	AuditP99MS     float64 `json:"audit_p99_ms"`
 	ExportRowsPerS float64 `json:"export_rows_per_s"`
 	// Outside is the time with neither a rollback nor a merge.
@@ -183,6 +185,7 @@ func (d *drill) concludeCheck(found findings, grownBytes float64) {
 func (r *Report) concludeWaits(m *meters, series []counters) {
 	saves, reads := &m.staffSaves, &m.staffReads
 	r.StaffP50MS, r.StaffP99MS, r.StaffReadP99MS = saves.all().quantileMS(0.5), saves.worstP99MS(), reads.worstP99MS()
+	r.StaffReadP50MS, r.AuditP50MS = reads.all().quantileMS(0.5), m.audits.all().quantileMS(0.5)
 	r.ChunkP99MS, r.AuditP99MS = m.chunks.all().quantileMS(0.99), m.audits.all().quantileMS(0.99)
 	r.OwnSaveP50MS, r.OwnSaveP99MS, r.LagP99MS = m.ownSaves.all().quantileMS(0.5), m.ownSaves.worstP99MS(), m.lag.worstP99MS()
 	in := func(p phase) StaffWaits { return staffWaits(&saves.Phases[p], &reads.Phases[p]) }

@@ -40,6 +40,9 @@ recant drill --profile standard --peak --duration 24s --records 400000 --bad-cha
 
 All the drops came **after the zone's return**, when six nodes also feed three. The first undo is as quick as before, and the later ones, which trace more history, are slower. So the trace's smaller share is the likely cause, and not the marks.
 
+The patch also **starves `recant verify`**, whose class is that of exports and so gets a small part of the others' third. A model tester ran it beside a flood of jobs on three nodes: it took 5 s without the patch, and with it ended only when the flood did, after 31 or 57 s.
+Without the patch, two checked runs flat out on a busy machine held every gate, with the slowest undo at 0.38 and 0.44 of the rate.
+
 ## Why a core idles
 
 While the zone was away each node was 83 to 88% busy, and had a batch waiting for only 37 to 49% of the time. None waited for the disk, a lock or a quota.
@@ -48,7 +51,7 @@ With cold data a second cause is possible: only nine turns for each core may wai
 
 ## What is next
 
-1. **Give jobs their share without the undo's.** Leave the classes of a running undo out of the patch's count, so that only copies, exports and watching yield. Or favour jobs only while the undo is ahead of its pace.
+1. **Give jobs their share without the undo's.** Leave the classes of a running undo out of the patch's count, so that only copies and watching yield, and leave exports their turns. Or favour jobs only while the undo is ahead of its pace.
 2. **Find the bad second of a return, and of a split.** It is not the marks. A return's comes in its first seconds, while the node catches up.
 3. Time each change by itself, and even leaders at 72 groups.
 4. People's reads off the beat, and from followers. Then overload that feeds itself.

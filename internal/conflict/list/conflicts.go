@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -52,8 +54,9 @@ func (s *Lists) pageOf(ctx context.Context, scope *pb.Scope, from string, limit 
 	if err != nil {
 		return nil, "", err
 	}
+	scope = proto.CloneOf(scope) // a fetch may outlast the call
 	// Only a recovery changes a list as of a moment, and that makes a new layout.
-	return s.ahead.FillPage(fmt.Sprintf("%d %s", s.rt.Layout().Version, name), from, limit, func(from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+	return s.ahead.FillPage(ctx, fmt.Sprintf("%d %s", s.rt.Layout().Version, name), from, limit, func(ctx context.Context, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
 		resps, err := s.query.CallEvery(ctx, &pb.QueryRequest{Scope: scope, From: from, Limit: fanout.ShareOf(limit, s.rt.Layout().AllGroups())})
 		conflicts, next := fanout.MergeByKey(resps, (*pb.QueryResponse).GetConflicts)
 		return conflicts, next, err

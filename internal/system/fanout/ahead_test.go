@@ -1,11 +1,13 @@
 package fanout
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +20,8 @@ type madeUpList struct {
 	keys    []string
 	rng     *rand.Rand
 	fetches int
+	// mu is for fetches that are made ahead.
+	mu sync.Mutex
 }
 
 func listOf(rows, keyBytes int) *madeUpList {
@@ -29,6 +33,12 @@ func listOf(rows, keyBytes int) *madeUpList {
 }
 
 var errFetch = errors.New("a group is down")
+
+func (l *madeUpList) fetchIn(_ context.Context, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.fetch(from, limit)
+}
 
 func (l *madeUpList) fetch(from string, limit uint32) (rows []*recantpb.Conflict, next string, _ error) {
 	if l.fetches++; l.rng != nil {
@@ -52,9 +62,10 @@ func TestPagesThatWereReadAheadAreTheListsOwn(t *testing.T) {
 		var ahead ReadAhead[*recantpb.Conflict]
 		l := listOf(12_000, []int{0, 1000}[seed%2])
 		l.rng = rand.New(rand.NewPCG(seed, 0))
+		rng := rand.New(rand.NewPCG(seed, 1))
 		for from, read := "", 0; read < len(l.keys); {
-			limit := []uint32{10, leastRowsAhead, leastRowsAhead, 5000}[l.rng.IntN(4)]
-			page, next, err := ahead.FillPage("list", from, limit, l.fetch)
+			limit := []uint32{10, leastRowsAhead, leastRowsAhead, 5000}[rng.IntN(4)]
+			page, next, err := ahead.FillPage(t.Context(), "list", from, limit, l.fetchIn)
 			if errors.Is(err, errFetch) {
 				continue
 			}
@@ -65,7 +76,7 @@ func TestPagesThatWereReadAheadAreTheListsOwn(t *testing.T) {
 			for _, row := range page {
 				row.Key = "changed by the caller"
 			}
-			if replyArrives := l.rng.IntN(6) > 0; replyArrives {
+			if replyArrives := rng.IntN(6) > 0; replyArrives {
 				from, read = next, read+len(page)
 			}
 		}
@@ -79,21 +90,52 @@ func TestOnlyACallerWhoComesBackIsReadAheadFor(t *testing.T) {
 		read := func(what, list string, pages, wantFetches int) {
 			t.Helper()
 			for l.fetches = 0; pages > 0; pages-- {
-				_, from, _ = ahead.FillPage(list, from, leastRowsAhead, l.fetch)
+				_, from, _ = ahead.FillPage(t.Context(), list, from, leastRowsAhead, l.fetchIn)
+				synctest.Wait()
 			}
 			if l.fetches != wantFetches {
 				t.Errorf("%s: %d fetches, want %d", what, l.fetches, wantFetches)
 			}
 		}
-		read("fifteen pages", "list", 15, 3)
+		read("one page", "list", 1, 1)
+		read("fourteen more, and the next eight ahead", "list", 14, 3)
 		for i := range mostListsAhead + 1 {
 			read("another list from the same key", fmt.Sprint(i), 1, 1)
 		}
 		if len(ahead.held) != mostListsAhead {
 			t.Errorf("%d lists are held", len(ahead.held))
 		}
-		read("three pages", "list", 3, 2)
+		read("three pages, and the next eight ahead", "list", 3, 3)
 		time.Sleep(keepAheadFor + time.Second)
 		read("after a pause", "list", 1, 1)
+	})
+}
+
+func TestTheNextPagesAreFetchedWhileTheCallerReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pages, fetchTakes, pageTakes = 50, time.Second, time.Second / 4
+		var ahead ReadAhead[*recantpb.Conflict]
+		l, from, began, ended := listOf(2*pages*leastRowsAhead, 0), "", time.Now(), make(chan error, 1)
+		fetch := func(ctx context.Context, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
+			if from > l.keys[pages*leastRowsAhead] { // the caller will not come for these
+				<-ctx.Done()
+				ended <- ctx.Err()
+			}
+			time.Sleep(fetchTakes)
+			return l.fetchIn(ctx, from, limit)
+		}
+		for range pages {
+			call, end := context.WithCancel(t.Context())
+			_, from, _ = ahead.FillPage(call, "list", from, leastRowsAhead, fetch)
+			end()
+			time.Sleep(pageTakes)
+		}
+		if took := time.Since(began); took != 2*fetchTakes+pages*pageTakes {
+			t.Errorf("it took %v, so more than the first two pages waited", took)
+		}
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Errorf("the fetch that nobody came for ended with %v", err)
+		}
+		time.Sleep(fetchTakes)
 	})
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/radix"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -58,8 +58,18 @@ func MergeByKey[Resp partial, Row interface{ GetKey() string }](resps map[cluste
 		}
 	}
 	rows = slices.DeleteFunc(rows, func(row Row) bool { return next != "" && row.GetKey() >= next })
-	slices.SortFunc(rows, func(a, b Row) int { return strings.Compare(a.GetKey(), b.GetKey()) })
-	return rows, next
+	// Comparing the rows themselves would miss the cache twice for each comparison.
+	order, ends, keys := make([]radix.Item, len(rows)), make([]int, len(rows)+1), []byte(nil)
+	for i, row := range rows {
+		keys = append(keys, row.GetKey()...)
+		order[i].Place, ends[i+1] = uint32(i), len(keys)
+	}
+	radix.ByKeys(order, func(i uint32) []byte { return keys[ends[i]:ends[i+1]] }, func() {})
+	sorted := slices.Clone(rows)
+	for i, item := range order {
+		sorted[i] = rows[item.Place]
+	}
+	return sorted, next
 }
 
 // Admits reports whether a value passes a filter, which is open if it is zero.

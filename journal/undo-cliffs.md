@@ -49,6 +49,17 @@ Processes, old and new by turns, in seconds. Both histories were written by `7aa
 | The plan, with the driver killed | Not run | 3.9, in one run |
 | Another job, with twice the taint: its plan; its start after 450,000 more changes | Not run | 3.8; 3.3, by a search. Its list was not compared |
 
+**On 72 machines with 2 billion records the target is still missed.** These are single runs, on hosts that withheld cores, where some node lost its groups about every 7 s.
+
+| | `7aaba1c5` | Now, with cold caches |
+| --- | --- | --- |
+| The plan, at 150,000 changes a second | 1,330 s | **90 s**: one search of 122 turns, which 33 groups rejoined. The data had grown, and it named 8.2 million versions |
+| The real pass | 217 s | 17.9 s, of which 10.9 went on a search that gave up just before its end |
+| The plan's list, of 1,056,446 rows | Checked by the drill | The same, byte for byte |
+
+With almost no load a plan took 77 s. **A third had not ended after three minutes.** Its driver changed twice, and its search was then wrongly ended, [as below](#the-choices). That is fixed, and was not run again.
+The model is too kind there: chains are far deeper than its own, a turn took about 0.7 s, and it priced the 77 s at 9. By arithmetic, most of the driver's 2 GB were the log, sent to each group that rejoined.
+
 ## What each change gains
 
 These are the model's, in the order in which they were made.
@@ -70,6 +81,7 @@ That needs nothing new of a group, so it works before the finalize. A lane waits
 
 **One check covers every rejoin.** The groups close only if what they have named adds up to the log, by count and by a sum of hashes. A new leader that finds more or less, as after a recovery, ends the search.
 We first struck repeats from a new leader's news only until it had caught up. That was wrong beside a kept search, whose groups name versions before the new log has their causes. The check caught it, so it cost time and no answer.
+The run on 72 machines met the same mistake in what a lost leader is taken to have named. A sum that does not agree now ends a search only once every group's present leader is at rest. `TestLeadersThatFollowAKeptSearchAreNotTakenToFindOtherTaint` lost ten searches without that.
 
 **Short hashes.** With no hash at all, a group would wait a turn for the driver to confirm each reader, which doubles a chain. So groups go ahead on 24 bits, and report what they relied on. The driver checks that once, and after a mistake searches again with whole hashes.
 We expect under one mistake in ten searches of Harbor's size even if every tainted version shares its number with another. How often they do was not measured.
@@ -82,14 +94,21 @@ With few scans the groups still judge them, since one scan would otherwise bring
 
 ## What is next
 
-1. **Transactions.** `BenchmarkUnits` took 6.2 s against 1.9 for single changes, and the aim is twice. At Harbor's size the driver is the limit three times over:
+1. **The 90 s on 72 machines.** Fit the model to that run first: deep chains, and turns that wait for the slowest group. Then:
+   - Find why healthy nodes lose their groups. Each loss costs a cold share and the whole log.
+   - Log where a search's time goes: the first turn, the bulk, the chains and the close.
+   - Do not give a search up while its news is dying down. The real pass's stopped at 8.17 million of 8.18.
+   - Follow a chain within a node, or a group, without the driver.
+2. **Transactions.** `BenchmarkUnits` took 6.2 s against 1.9 for single changes, and the aim is twice. At Harbor's size the driver is the limit three times over:
    - `BenchmarkHarborsUnits`, its sorting alone, took 7.8 s on a busy machine. Half is `Parts.Read`, and most is misses in maps.
    - It sends the groups their rows 2 MB at a time, and waits for each.
    - It takes every key through judging and a commit, in about 190 batches, six at a time.
 
    Only transactions that share a key need to be joined, and each group can find its own shared keys. The rest could be linked and driven by the group of their first key, which already decides their commit. Linking also shows no progress in the status.
-2. **The list.** It took 28 s for a million rows on 72 machines. Each page loads the record and asks the driver, and every eighth waits for all the groups.
-3. **A cold share.** A new leader's 5 to 15 s is now paid about twice in a search, and not for each loss. Reading a group's blocks together would shorten it. Leaders do not stand in where there are scans.
-4. **A late start repeats the plan's search.** The plan's spans have the tainted keys but not the versions. Keeping its log would leave one round.
-5. **Lookups** are still judged by every group, and 8,193 in one end a search. The join could use several cores.
-6. **A new driver** has the groups look for readers again. They could say which entries they have heard.
+3. **The list.** It took 28 s for a million rows on 72 machines, and the command line's CSV made 6,000 to 20,000 rows a second. The next eight pages are now fetched while the caller reads, rows are merged by a radix sort, and JSON skips an interface.
+   On a busy machine, side by side, `BenchmarkList` went from 374, 450 and 661 thousand rows a second to 607, 445 and 916, and with JSON from 193, 263 and 282 to 300, 326 and 422. The three changes were not measured apart.
+   Our first benchmark showed no gain, as it asked the nodes in turn and so never met a page that was held. Each page still loads the record and asks the driver, and pages under 1,000 rows are not read ahead.
+4. **A cold share.** A new leader's 5 to 15 s is now paid about twice in a search, and not for each loss. Reading a group's blocks together would shorten it. Leaders do not stand in where there are scans.
+5. **A late start repeats the plan's search.** The plan's spans have the tainted keys but not the versions. Keeping its log would leave one round.
+6. **Lookups** are still judged by every group, and 8,193 in one end a search. The join could use several cores.
+7. **A new driver** has the groups look for readers again. They could say which entries they have heard.

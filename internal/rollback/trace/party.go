@@ -251,6 +251,10 @@ func (p *party) close(named tally, mustSave func() bool) error {
 			return errMistaken
 		}
 		if named != p.log.all {
+			// Where a search was kept, the past may lack some of what a group's earlier leaders named. Its present one will tell.
+			if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.resting < l.size }) {
+				return nil
+			}
 			return errOtherTaint
 		}
 		if !p.closing {
@@ -326,6 +330,8 @@ func (p *party) enter(told map[*member]*mentions) {
 		if m.past = cmp.Or(m.past, &past{named: m.named}); !p.closing {
 			m.attempts = 0
 		}
-		m.past.heard = m.at.heard
+		if m.past.heard = m.at.heard; m.named.count > m.past.named.count {
+			m.past.named = m.named
+		}
 	}
 }

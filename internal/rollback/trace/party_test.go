@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -354,6 +355,33 @@ func TestLeadersThatStandInGiveTheOraclesSpans(t *testing.T) {
 	}
 	if standIns == 0 || strings.Contains(log.String(), errOtherTaint.Error()) {
 		t.Errorf("%d leaders stood in, or one was wrongly taken to have found other taint", standIns)
+	}
+}
+
+// A group that kept its search names versions whose causes the new log lacks, so its next leader catches up without having named them.
+func TestLeadersThatFollowAKeptSearchAreNotTakenToFindOtherTaint(t *testing.T) {
+	var log strings.Builder
+	for seed := range seeds(100) {
+		w := chainWorld(chainHops, false)
+		w.length, w.format, w.log, w.rng = plenty, format.Newest, slog.New(slog.NewTextHandler(&log, nil)), rand.New(rand.NewPCG(seed, 0))
+		first, replace := context.WithCancel(t.Context())
+		w.intercept = func(*group, *pb.StepRequest) {
+			if w.calls == 80 {
+				replace()
+			}
+		}
+		_ = w.driver(t).Advance(first, chainEnd, true, func() {})
+		replace()
+		w.groups[seed%3].lose()
+		d := w.driver(t)
+		d.Inherited, d.roundBytes, w.loseOneIn = true, 30*bytesPerMention, 10+int(seed)
+		if err := d.Advance(t.Context(), chainEnd, true, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		checkChain(t, w, false)
+	}
+	if n := strings.Count(log.String(), errOtherTaint.Error()); n > 0 {
+		t.Errorf("%d searches were wrongly ended", n)
 	}
 }
 

@@ -227,3 +227,6 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A vouch that ended the upgrade spared the tokens of 0.1.0](bugs/vouch-spares-first-tokens.md).
 - [An old repair's scan opens more keys than the manual said](bugs/old-scan-opens-whole-transaction.md).
 - [A restore took the number of a recovery that had lost nothing](bugs/restore-takes-a-recoverys-number.md).
+- [Every transaction could fail with no alert](bugs/failing-transactions-raise-no-alert.md).
+- [An index on an array was "ready", and found nothing](bugs/index-on-array-finds-nothing.md).
+- [A provider's logout token could write](bugs/logout-token-signs-in.md).

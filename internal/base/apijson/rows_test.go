@@ -30,6 +30,7 @@ func TestRowsByHandAreThoseOfTheirForms(t *testing.T) {
 		default:
 			m.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{
 				protoreflect.BoolKind: true, protoreflect.Fixed64Kind: uint64(1), protoreflect.Uint32Kind: uint32(1), protoreflect.StringKind: "x",
+				protoreflect.BytesKind: []byte("x"),
 			}[field.Kind()]))
 		}
 		records = append(records, other)

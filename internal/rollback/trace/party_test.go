@@ -219,7 +219,7 @@ func TestAGroupThatFindsOtherTaintDoesNotRejoin(t *testing.T) {
 				}
 			}
 			changed := false
-			w, _ := searchedChain(f, false, func(g *group, req *pb.StepRequest) {
+			w, e := searchedChain(f, false, func(g *group, req *pb.StepRequest) {
 				if w := g.world; !changed && (req.GetDo() == pb.StepRequest_CLOSE || !c.closing && w.calls == 80) {
 					changed = true
 					set(w, !c.foundAtFirst)
@@ -233,8 +233,13 @@ func TestAGroupThatFindsOtherTaintDoesNotRejoin(t *testing.T) {
 			oracle := chainWorld(chainHops, false)
 			set(w, c.foundAtFirst)
 			set(oracle, !c.foundAtFirst)
+			var log strings.Builder
+			w.log = slog.New(slog.NewTextHandler(&log, nil))
 			if !slices.Equal(traced(t, w, chainEnd), swept(t, oracle, chainEnd)) || !changed {
 				t.Errorf("with %+v, the spans are not the oracle's", c)
+			}
+			if strings.Count(log.String(), errOtherTaint.Error()) != 1 || strings.Count(log.String(), "way=search took")+e.windows[1] != 2 {
+				t.Errorf("with %+v, one search should end for other taint, and one more step follow. There were %d windows, and the log is:\n%s", c, e.windows[1], &log)
 			}
 		}
 	})

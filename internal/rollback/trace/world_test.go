@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidwall/btree"
@@ -45,6 +46,8 @@ type world struct {
 	lastID   cluster.GroupID
 	byRef    map[change.Ref]*entry
 	versions map[string][]hlc.Timestamp
+	// spanned has every key of which a saved row has told, whether or not it was ever written.
+	spanned sync.Map
 	// rows are the driver's.
 	rows *rows
 
@@ -215,8 +218,8 @@ func (w *world) Expect(context.Context, hlc.Timestamp) error { return w.fault() 
 // open returns the keys that are marked, by what the groups' rows have said.
 func (w *world) open() map[string]bool {
 	var records []*recantpb.Record
-	for key := range w.versions {
-		records = append(records, &recantpb.Record{Key: key})
+	for key := range w.spanned.Range {
+		records = append(records, &recantpb.Record{Key: key.(string)})
 	}
 	w.marks.Annotate(records)
 	open := map[string]bool{}
@@ -436,7 +439,10 @@ func (r *rows) Save(_ context.Context, rows []store.Row) error {
 
 func (r *rows) follow(row store.Row) {
 	if r.source != nil {
-		whole, err := r.reader.Read(row, r.source.Span)
+		whole, err := r.reader.Read(row, func(key []byte, from hlc.Timestamp, open bool) {
+			r.world.spanned.Store(string(key), true)
+			r.source.Span(key, from, open)
+		})
 		if err != nil {
 			panic(err)
 		}

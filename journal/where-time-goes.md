@@ -17,13 +17,13 @@ The smallest cluster that holds the data has 72 servers, with 14 GB on each and 
 - **The answers were right.** The check judged 2.25 billion changes, 2.45 billion reads, 294 million audit rows, and every revert and conflict, and found nothing wrong.
 - **Release 0.4.0's undo took 1,575 s, against a limit of about 3.** The machines waited: the trace had 1% of their CPU or less.
 - **With the [new search](undo-cliffs.md), a plan and its start took 108 s, and the list was the same.** That still misses 60 s, and a later plan had not ended after 193 s.
-- **Every other phase goes at the pace of the slowest few machines,** because each batch has a part in every group.
+- **Every other phase goes at the pace of the slowest few machines,** because each batch has a part in every group. That is also why cores idle while cold work is dropped.
 
 ## The run
 
 The servers had 5 cores and 20 GiB each, in three zones, with 144 groups. They were shared AMD EPYC virtual machines, with TLS, and traffic ran through tunnels on their own cores.
 Hosts withheld half a core from the median server, and 2 to 3 from the worst few, which changed from one minute to the next. Like machines differ by up to a factor of two.
-A bare round trip took 4 ms, and 35 at the p99. Everything was run once. It took about 665 core-hours.
+A bare round trip took 4 ms, and 35 at the p99. Everything was run once. With the nine machines below, it took 696 core-hours.
 
 The servers were `7aaba1c5` with [logging](where-time-goes.patch). The clients ran this, through `scripts/machines`, whose `phases.py` and `undo_steps.py` print the tables' figures:
 
@@ -129,6 +129,30 @@ What stands in the way of 60 s:
 2. **Searches are still lost.** Two ended with their driver. The third ended as "its new leader finds other taint", which was not explained.
 3. **The prices are near their edges.** The search of 89 s was allowed 97. The real pass gave up its own after 11 s, with 99.9% named.
 4. **The list.** As CSV through the command line, the old undo's took about 55 s on cold caches, and the plan's 146 s under load. The drill's larger pages were not timed on this build.
+
+## Nine machines, with cold data and a zone cut off
+
+Each had 4 cores, 1,200 MiB with its page cache and `--cache 192MiB`, and there were 72 groups. Two clients ran `--records 6000000 --age 2 --bad-changes 20000 --rate 70000 --duration 180s --job-sessions 48`.
+One zone was cut off for 60 s, about 70 s in. **Each column is one run,** in this order, on the same machines. Every answer was checked, and none was wrong.
+
+| | `7aaba1c5` | An early form of the changes for cold data | `b07bb66d` |
+| --- | --- | --- | --- |
+| Changes a second before the cut; in it | 53,450; 18,739 | 70,155; 44,091 | 70,411; 43,167 |
+| Dropped before the cut; in all, millions | 1.2; 6.2 | 0; 2.0 | 0.09; 2.0 |
+| Saves' p99 in the median 10 s, before; in the cut, ms | 1,061; 4,863 | 626; 408 | 836; 713 |
+| Servers' CPU for a change, µs | 390 | 265 | 260 |
+| The ageing, which only writes, s | 76 | **112** | **87** |
+| Before the cut: computing; sending; on disk; withheld; idle | 45; 13; 2; 10; 29% | 48; 13; 2; 8; 29% | 47; 12; 2; 7; 31% |
+| In the cut: shards led by the six that were left | 56 to 114 | 84 to 86 | 85 to 86 |
+| Idle cores on the slowest of them; on the others | 0.37; 0.6 to 2.3 | 0.25; 0.9 to 1.0 | 0.27; 0.8 to 1.3 |
+| Its share of the batches' parts that waited for a core | 86% | 66% | 83% |
+| Its time for a disk read; the others', ms | 0.8; 0.3 to 1.2 | 1.2; 0.4 to 0.5 | 0.9; 0.4 to 0.6 |
+
+**The idle cores are on the nodes that are not the limit.** The slowest was the same machine each time, whose host withheld about one core. In the last run batches waited on it for 96% of the cut, and on the others for 22 to 43%.
+No node held batches back by a limit of its own. A job's batch has a part in every group and a client has 48 in flight, so the other five run out of work.
+
+So equal shares of leaders are not enough. Shares that follow each node's speed would use about five more cores of the 24, by these figures. That was not tried.
+The old build's poor column is partly luck, as that machine inherited the most shards. Six nodes in nine should carry two thirds, and the last two runs carried 61 to 63% of what was offered.
 
 ## A quicker drill
 

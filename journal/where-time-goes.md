@@ -126,7 +126,7 @@ The load was a second drill at 150,000 a second, from 8 clients, on 16 million o
 What stands in the way of 60 s:
 
 1. **Turns.** They took 0.7 s each. In the real pass 13 named nearly everything, so the rest probably follow a few long chains. The servers were 36% idle.
-2. **Searches are still lost.** Two ended with their driver. The third ended as "its new leader finds other taint", which was not explained.
+2. **Searches are still lost.** Two ended with their driver. The third ended as "its new leader finds other taint". `eaaa5f17` has since changed that rule, but was not run at this size.
 3. **The prices are near their edges.** The search of 89 s was allowed 97. The real pass gave up its own after 11 s, with 99.9% named.
 4. **The list.** As CSV through the command line, the old undo's took about 55 s on cold caches, and the plan's 146 s under load. The drill's larger pages were not timed on this build.
 

@@ -161,6 +161,52 @@ audits or export to do. It ran for 20 s at each rate, before each run at the goa
 
 Of its four runs on a quiet host, three held 25 ms at 25,000 a second, and one at 30,000. We take 25,000 as its best rate.
 
+## Release 0.3.0 against 0.2.0 and the first version
+
+**Offered 110,000 changes a second, Recant held every gate in two runs of three. The target is three of three.** Every answer was checked, and none was wrong.
+The three builds took turns on one machine. `a60759eb` is 0.3.0 before its last fixes. [With most of them](runs-other-measures.md#the-main-job-again), two runs of three again held. Misses are in bold.
+
+| | Gate | `a60759eb` | 0.2.0 (`8c464cd`) | The first version (`8058520`) |
+| --- | --- | --- | --- | --- |
+| All gates held | | yes; **no**; yes | **no; no; no** | **no; no; no** |
+| Changes a second | | 109,980; 104,200; 110,069 | 76,583; 76,884; 73,500 | 63,199; 62,407; 53,178 |
+| Changes dropped, thousands | 0 | 0; **7**; 0 | **1,789; 1,832; 1,978** | **3,534; 3,776; 3,477** |
+| Backlog at the end, thousands | 55 | 2; **197**; 2 | **207; 201; 227** | **225; 215; 218** |
+| Staff saves, p99 in the worst 10 s, ms | 25 | 15.0; 15.0; 14.4 | 22.1; 22.3; 24.0 | **645; 827; 878** |
+| Staff reads, p99 in the worst 10 s, ms | 25 | 8.0; 8.4; 7.9 | 12.9; 12.9; 13.2 | **100; 139; 145** |
+| First audit page, p99, ms | 100 | 23; 30; 22 | 38; 36; 36 | **220; 229; 210** |
+| Undos in the run | | 3; 3; 3 | 7; 7; 7 | 3; 3; 1 |
+| First undo, s | | 5.6; 5.9; 4.8 | 2.6; 2.4; 2.6 | 11.3; 11.6; 16.1 |
+| Slowest undo, s | [By the rate carried](../docs/drill.md#gates) | 6.5; 7.3; 6.8 | 4.5; 4.4; 5.3 | **29.5; 31.4**; 16.1 |
+| Export, rows a second | A tenth of the rate carried | 14,550; 13,312; 14,629 | 24,776; 25,760; 24,335 | 8,560; 8,584; 8,533 |
+| Disk for a change, bytes | 300 | 156; 155; 157 | 140; 141; 139 | 151; 152; 151 |
+| Servers' CPU for a change, µs | | 47; 52; 46 | 71; 71; 73 | 93; 94; 110 |
+| The drill's CPU for a change, µs | | 25; 27; 24 | 35; 34; 35 | 27; 26; 32 |
+| Time withheld from the servers' cores, s | | 0.1; 0.1; 0.1 | 0.0; 0.0; 1.4 | 0.0; 0.0; 0.2 |
+| Time withheld from all cores, s | | 0.1; 0.3; 0.2 | 0.2; 0.1; 5.7 | 0.1; 0.1; 1.0 |
+
+The gain has a price. Undos and the export yield to jobs, so at this rate a first undo takes about twice as long as in 0.2.0, and the export runs at
+under 60% of its speed there, by medians. The drill repeats a slower undo less often, so much of the gain is less background work: [without the yielding](yielding.md#what-it-gains-by-itself), one unchecked run carried 82,405 a second, against 114,044.
+
+"Time withheld" is the time for which virtual cores were ready and not run (steal in `/proc/stat`), summed over the cores and the measured 60 s. Each run loaded its records while the one before was judged on other cores. Two of the first version's runs lasted 77 and 78 s, to finish an undo.
+
+## The first builds of 0.5.0
+
+`standard` at 110,000 on six cores, alternated with `7aaba1c5`, with answers checked and none wrong. `cf968809` has the one gate, the declared tables, work by node, the log of news and marks on followers.
+[The manual](../docs/performance.md#the-main-job) has a second comparison, of `e9f45e1f` on another machine, in which the old build did better too.
+
+| | `cf968809` | `7aaba1c5` |
+| --- | --- | --- |
+| All gates held | yes; **no; no** | yes; **no; no** |
+| Changes a second | 110,450; 107,272; 108,137 | 109,498; 106,292; 106,517 |
+| Dropped, thousands | 0; 0; 0 | 0; **114**; 0 |
+| Backlog, thousands | 3; **150; 169** | 8; **85; 179** |
+| Saves' p99, ms | 14.3; 15.6; 14.9 | 18.9; 22.3; 15.6 |
+| Undos in the run; the slowest, s | 3, 5, 5; 6.2, 6.7, 7.3 | 3, 3, 5; 6.2, 7.0, 6.8 |
+| Servers' CPU for a change, µs | 45.6; 48.4; 48.3 | 49.1; 50.5; 49.4 |
+
+The drill repeats a quicker undo more often. Each run with five spent over two fifths of its time undoing, and missed the gate for the backlog. Over both comparisons, no gain or loss in `standard` is shown.
+
 ## Peak, with no limit on waits
 
 The same mix with `--peak --bad-changes 100000 --duration 15s`, with its undos and audits, and every answer checked. The three alternated on the second machine.

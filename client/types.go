@@ -54,7 +54,9 @@ type Record struct {
 	Key string
 	// Version is zero if the key never existed. A deleted key has the deletion's version.
 	Version Version
-	Actor   string
+	// Commit is the commit time of the version's transaction if that is earlier, and otherwise zero. Filters go by it.
+	Commit Version
+	Actor  string
 	// Value is compact JSON, or nil if the key is absent or only its version was read.
 	Value []byte
 	// Partial says that the record exists, and that Value has only some of its fields, or none. Never put such a value back.
@@ -73,7 +75,7 @@ func (r Record) Exists() bool { return r.Value != nil || r.Partial }
 func (r Record) Ref() Ref { return Ref{Key: r.Key, Version: r.Version} }
 
 func recordOf(r *recantpb.Record) Record {
-	record := Record{Key: r.Key, Version: Version(r.Version), Actor: r.Actor, Partial: r.Partial, OpenConflicts: r.OpenConflicts}
+	record := Record{Key: r.Key, Version: Version(r.Version), Commit: Version(r.Commit), Actor: r.Actor, Partial: r.Partial, OpenConflicts: r.OpenConflicts}
 	if len(r.Value) > 0 {
 		record.Value = r.Value
 	}

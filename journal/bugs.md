@@ -212,6 +212,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A type for the amounts let a formula's 0 through](bugs/type-flag-lets-formula-zero-through.md).
 - [A replay passed its check, and then refused a row](bugs/replay-refuses-bare-value-halfway.md).
 - [A filter from a summary's first time missed the first change](bugs/summary-first-misses-its-change.md).
+- [A good token is refused before its time](bugs/token-ends-early.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).
 - [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).

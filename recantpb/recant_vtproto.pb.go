@@ -256,6 +256,12 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if m.Commit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Commit))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.Absent {
 		i--
 		if m.Absent {
@@ -8753,6 +8759,9 @@ func (m *Record) SizeVT() (n int) {
 	if m.Absent {
 		n += 2
 	}
+	if m.Commit != 0 {
+		n += 9
+	}
 	l = len(m.PackedValue)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -13061,6 +13070,16 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commit", wireType)
+			}
+			m.Commit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Commit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 23:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PackedValue", wireType)

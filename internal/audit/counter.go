@@ -52,10 +52,10 @@ func newCounter(by []string) *counter {
 func (n *counter) addNames(c *index.Count) {
 	n.changes += c.Changes
 	if n.actors != nil {
-		n.actors.addMany(c.Actor, c.Changes, c.First, c.Last)
+		n.actors.addMany(c.Actor, c.Changes, c.Earliest(), c.Last)
 	}
 	if n.runs != nil {
-		n.runs.addMany(c.Run, c.Changes, c.First, c.Last)
+		n.runs.addMany(c.Run, c.Changes, c.Earliest(), c.Last)
 	}
 }
 
@@ -71,7 +71,7 @@ func (n *counter) addToHour(commit hlc.Timestamp, c *index.Count) {
 		start := commit.Time().Truncate(time.Hour)
 		n.hour, n.hourEnd = start.Format(time.RFC3339), hlc.FromTime(start.Add(time.Hour))
 	}
-	n.hours.addMany(n.hour, c.Changes, c.First, c.Last)
+	n.hours.addMany(n.hour, c.Changes, c.Earliest(), c.Last)
 }
 
 // add counts a group's next change. It begins at its commit time, so that a filter from a count's first has all that was counted.

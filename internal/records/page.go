@@ -66,7 +66,7 @@ func (s *Records) OpenBatch(ctx context.Context, r *replica.Replica, req *wire.S
 		return nil, err
 	}
 	b := &Batch{Rows: &wire.ScanRows{}, ctx: ctx, group: r.Store(), req: req, meter: admit.MeterOf(ctx)}
-	if b.projector, err = newProjector(req.Fields, false, b.spill.Room); err != nil {
+	if b.projector, err = s.newProjector(req.Fields, false, b.spill.Room); err != nil {
 		return nil, err
 	}
 	b.Job = s.budget.StartPage(budget.Listing(req.Listing), budget.Export, req.Caller)

@@ -58,7 +58,7 @@ func (w *Writer) Look(key string, look func(version hlc.Timestamp, value []byte)
 			return w.group.notice(err)
 		}
 		if value != nil { // for the edit that is likely to follow
-			w.group.store.values.putLabelled(k.hash, &valueLabel{version: k.head, writer: w.id, actor: w.reader.chain[0].actor}, value, w.id)
+			w.group.store.values.putLabelled(k.hash, &valueLabel{version: k.head, commit: w.reader.chain[0].commit, writer: w.id, actor: w.reader.chain[0].actor}, value, w.id)
 		}
 		look(k.head, value)
 	}

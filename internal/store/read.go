@@ -14,7 +14,9 @@ import (
 type Record struct {
 	// Version is zero if the key had never existed.
 	Version hlc.Timestamp
-	Actor   string
+	// Commit is when the version took effect, or zero if that is at the version itself.
+	Commit hlc.Timestamp
+	Actor  string
 	// Value is nil if the key was absent.
 	Value []byte
 	// Packed takes the place of Value, only for a reader who has set Loans.PackIn.

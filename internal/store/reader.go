@@ -186,7 +186,7 @@ func (r *reader) recordOf(version, next hlc.Timestamp) (Record, error) {
 	if err != nil {
 		return Record{}, dangling(err)
 	}
-	return Record{Version: version, Actor: string(r.chain[0].actor), Value: value}, nil
+	return Record{Version: version, Commit: r.chain[0].commit, Actor: string(r.chain[0].actor), Value: value}, nil
 }
 
 // change returns a change that the caller may keep. With no source of lenders, it has no Reads.

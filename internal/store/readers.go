@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/index"
 )
@@ -97,6 +98,7 @@ func (g *Group) newIndex() *index.Index {
 	s := g.store
 	return index.New(indexedHistory{g}, index.Options{
 		FS: s.fs, Dir: g.indexDir(), PartBlocks: max(s.blocksPerSegment()/partsPerSegment, 2), Log: s.opts.Log, Archived: s.archivedPart,
+		Leads: func() bool { return s.opts.ActiveFormat().Has(format.CountedCommits) },
 	})
 }
 

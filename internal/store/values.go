@@ -57,7 +57,7 @@ type slotSet [8]uint64
 // edit moves only the shorter side of the value.
 type valueEntry struct {
 	hash                                  keyHash
-	version                               hlc.Timestamp
+	version, commit                       hlc.Timestamp
 	writer                                writerID
 	room, actorBytes, valueAt, valueBytes uint32
 	// lent counts those who read the entry with no lock. It is neither changed nor moved meanwhile.
@@ -69,17 +69,17 @@ type valueEntry struct {
 
 // valueLabel is what an entry says about its value.
 type valueLabel struct {
-	version     hlc.Timestamp
-	writer      writerID
-	actor, tip  []byte
-	tipSuffices bool
+	version, commit hlc.Timestamp
+	writer          writerID
+	actor, tip      []byte
+	tipSuffices     bool
 }
 
 func (l *valueLabel) size() int { return len(l.actor) + len(l.tip) }
 
 // label writes all of an entry but its value, and returns the place for that.
 func (e *valueEntry) label(body []byte, l *valueLabel, valueAt, valueBytes int) []byte {
-	e.version, e.writer, e.tipSuffices = l.version, l.writer, l.tipSuffices
+	e.version, e.commit, e.writer, e.tipSuffices = l.version, l.commit, l.writer, l.tipSuffices
 	e.actorBytes, e.tipBytes, e.valueAt, e.valueBytes = uint32(len(l.actor)), uint16(len(l.tip)), uint32(valueAt), uint32(valueBytes)
 	copy(body[copy(body, l.actor):], l.tip)
 	return e.value(body)
@@ -96,6 +96,7 @@ func (e *valueEntry) isLent() bool { return atomic.LoadUint32(&e.lent) != 0 }
 
 func (e *valueEntry) giveBack() { atomic.AddUint32(&e.lent, ^uint32(0)) }
 
+// entryBytes must not pass lineBytes, which is the shortest gap that a filler has to fit.
 const entryBytes = int(unsafe.Sizeof(valueEntry{}))
 
 func newValueCache(bytes int64) *valueCache {
@@ -201,7 +202,7 @@ func (c *valueCache) take(hash keyHash, version hlc.Timestamp, trusted writerID,
 	if lives > 0 && e.lives < mostLives {
 		e.lives = min(2*e.lives+lives, mostLives)
 	}
-	return Record{Version: version, Actor: string(body[:e.actorBytes]), Value: keep(e, e.value(body))}, true
+	return Record{Version: version, Commit: e.commit, Actor: string(body[:e.actorBytes]), Value: keep(e, e.value(body))}, true
 }
 
 // lend shows a version's tip and value where they lie, if they are cached. However long look takes, it holds up nobody.
@@ -248,7 +249,7 @@ func (c *valueCache) edit(hash keyHash, version hlc.Timestamp, label *valueLabel
 // put keeps a record of applied history that has a value, unless the trusted Writer has a newer one there.
 func (c *valueCache) put(hash keyHash, record Record, trusted writerID) {
 	actor := unsafe.Slice(unsafe.StringData(record.Actor), len(record.Actor))
-	c.putLabelled(hash, &valueLabel{version: record.Version, actor: actor}, record.Value, trusted)
+	c.putLabelled(hash, &valueLabel{version: record.Version, commit: record.Commit, actor: actor}, record.Value, trusted)
 }
 
 func (c *valueCache) putLabelled(hash keyHash, label *valueLabel, value []byte, trusted writerID) {

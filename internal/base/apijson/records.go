@@ -1,6 +1,7 @@
 package apijson
 
 import (
+	"cmp"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -98,7 +99,7 @@ type record struct {
 }
 
 func recordForm(r *recantpb.Record) record {
-	return record{r.Key, version(r.Version), instant(r.Version), r.Actor, "", document(r.Value), r.Partial && len(r.Value) > 0, r.Absent, r.Error, r.OpenConflicts}
+	return record{r.Key, version(r.Version), instant(cmp.Or(r.Commit, r.Version)), r.Actor, "", document(r.Value), r.Partial && len(r.Value) > 0, r.Absent, r.Error, r.OpenConflicts}
 }
 
 func foundForm(f *Found) any {

@@ -2,6 +2,7 @@ package apijson
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"io"
@@ -73,7 +74,7 @@ func writeResult(w Buffer, r Result) error {
 	if r.Key == "" || r.Version == 0 || r != (Result{Key: r.Key, Version: r.Version, Time: instant(r.Version)}) {
 		return writeRare(w, r)
 	}
-	_, err := w.Write(append(appendRowHead(w.AvailableBuffer(), r.Key, uint64(r.Version), ""), '}'))
+	_, err := w.Write(append(appendRowHead(w.AvailableBuffer(), r.Key, uint64(r.Version), uint64(r.Version), ""), '}'))
 	return err
 }
 
@@ -81,7 +82,7 @@ func writeRecord(w Buffer, r *recantpb.Record) error {
 	if r.Version == 0 || r.Absent || r.Error != nil || len(r.OpenConflicts) > 0 {
 		return writeRare(w, r)
 	}
-	text := appendRowHead(w.AvailableBuffer(), r.Key, r.Version, r.Actor)
+	text := appendRowHead(w.AvailableBuffer(), r.Key, r.Version, cmp.Or(r.Commit, r.Version), r.Actor)
 	if len(r.Value) > 0 {
 		_, _ = w.Write(append(text, `,"value":`...))
 		_, _ = w.Write(r.Value)
@@ -94,14 +95,14 @@ func writeRecord(w Buffer, r *recantpb.Record) error {
 }
 
 // appendRowHead opens an object, with a key, a version, its time and any actor.
-func appendRowHead(text []byte, key string, version uint64, actor string) []byte {
+func appendRowHead(text []byte, key string, version, commit uint64, actor string) []byte {
 	var digits [8]byte
 	binary.BigEndian.PutUint64(digits[:], version)
 	text = hex.AppendEncode(append(appendMember(text, `{"key":`, key), `,"version":"`...), digits[:])
 	// This is hlc.TimeLayout. Go writes RFC 3339 four times as fast as any other layout.
-	text = hlc.Timestamp(version).Time().AppendFormat(append(text, `","time":"`...), time.RFC3339)
+	text = hlc.Timestamp(commit).Time().AppendFormat(append(text, `","time":"`...), time.RFC3339)
 	point := len(text) - len("Z")
-	text = append(strconv.AppendUint(text[:point], 1e9+version%1e9, 10), `Z"`...)
+	text = append(strconv.AppendUint(text[:point], 1e9+commit%1e9, 10), `Z"`...)
 	text[point] = '.'
 	if actor != "" {
 		text = appendMember(text, `,"actor":`, actor)

@@ -11,6 +11,8 @@ const (
 
 	// NamedTxns gives a change's transaction in the steps of a conflict's path, and in a signed CSV export, whose cursor says so.
 	NamedTxns Feature = 5
+	// RecordCommits gives a record its commit time.
+	RecordCommits Feature = 5
 
 	// Rollbacks and conflicts.
 
@@ -33,6 +35,8 @@ const (
 	DerivedChecks Feature = 5
 	// KitsWithoutCopies lets a kit of the live state name a large copy in history, and not hold it.
 	KitsWithoutCopies Feature = 5
+	// CountedCommits has a stored count say when the earliest of its changes committed.
+	CountedCommits Feature = 5
 
 	// Replication and recovery.
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
@@ -236,7 +237,10 @@ func (s *Lists) handleDetail(ctx context.Context, r *replica.Replica, req *pb.De
 	recordAt := func(t hlc.Timestamp) *recantpb.Record {
 		stored, err := r.Store().Record(key, t)
 		readErr = cmp.Or(readErr, err, admit.MeterOf(ctx).Take(len(stored.Value)))
-		return &recantpb.Record{Key: key, Version: uint64(stored.Version), Actor: stored.Actor, Value: stored.Value}
+		if !s.rt.Layout().Has(format.RecordCommits) {
+			stored.Commit = 0
+		}
+		return &recantpb.Record{Key: key, Version: uint64(stored.Version), Commit: uint64(stored.Commit), Actor: stored.Actor, Value: stored.Value}
 	}
 	detail := &recantpb.ConflictDetail{
 		AsOf: uint64(asOf), Conflict: req.GetEntry().GetConflict(),

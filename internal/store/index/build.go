@@ -67,7 +67,7 @@ func (x *Index) build(after hlc.Timestamp, ends []hlc.Timestamp, chain [32]byte,
 	if err != nil {
 		return nil, err
 	}
-	p.roots = [tableCount][]pageRef{root, writeBlocks(out, after, ends), writeCounts(out, p.Range, &counts)}
+	p.roots = [tableCount][]pageRef{root, writeBlocks(out, after, ends), x.writeCounts(out, p.Range, &counts)}
 	err = p.writeFooter(out)
 	p.data = data.Bytes()
 	return p, err

@@ -112,7 +112,13 @@ func (c *countsCheck) add(count Count) {
 	}
 }
 
-func (c *countsCheck) agrees() bool { return slices.Equal(c.counts, c.seen.counts) }
+// agrees allows a shorter lead, as some of what a page adds up may have been counted before format 5.
+func (c *countsCheck) agrees() bool {
+	return slices.EqualFunc(c.counts, c.seen.counts, func(stored, seen Count) bool {
+		seen.Lead = min(seen.Lead, stored.Lead)
+		return stored == seen
+	})
+}
 
 func forgedUnless(sound bool) error {
 	if !sound {

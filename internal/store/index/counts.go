@@ -19,6 +19,9 @@ import (
 // quick to read themselves, and their counts would be most of the index.
 const changesPerCount = 4
 
+// leadFollows stands where a number of changes would, none of which is zero.
+const leadFollows = 0
+
 const hour = hlc.Timestamp(time.Hour)
 
 // Labels are what the changes of one Count have in common.
@@ -33,10 +36,15 @@ type Count struct {
 	Labels
 	Changes     uint64
 	First, Last hlc.Timestamp
+	// Lead is how long before First the earliest of them committed. Pages from before format 5 lack it.
+	Lead hlc.Timestamp
 }
 
+// Earliest returns the first commit time.
+func (c *Count) Earliest() hlc.Timestamp { return c.First - c.Lead }
+
 func countOf(c *change.Change) Count {
-	return Count{Labels{c.Actor, c.Via, c.Run, c.Rollback, recantpb.IsSystemKey(c.Key)}, 1, c.Version, c.Version}
+	return Count{Labels{c.Actor, c.Via, c.Run, c.Rollback, recantpb.IsSystemKey(c.Key)}, 1, c.Version, c.Version, c.Version - c.Commit()}
 }
 
 // counter adds up counts that come in the order of their First.
@@ -68,11 +76,12 @@ func (n *counter) add(c Count) {
 	}
 	sum := &n.counts[n.last]
 	sum.Changes, sum.Last = sum.Changes+c.Changes, max(sum.Last, c.Last)
+	sum.Lead = sum.First - min(sum.Earliest(), c.Earliest())
 }
 
 // page returns the counts of a range as a page, or nil if that does not pay. The page has the range's
 // length, and then the counts, compressed.
-func (n *counter) page(span Range) []byte {
+func (n *counter) page(span Range, leads bool) []byte {
 	if uint64(len(n.counts))*changesPerCount > n.changes {
 		return nil
 	}
@@ -83,7 +92,11 @@ func (n *counter) page(span Range) []byte {
 		if c.System {
 			changes |= 1
 		}
-		rows, first = codec.AppendUvarints(rows, uint64(c.First-first), uint64(c.Last-c.First), changes), c.First
+		rows, first = codec.AppendUvarints(rows, uint64(c.First-first), uint64(c.Last-c.First)), c.First
+		if leads && c.Lead != 0 {
+			rows = codec.AppendUvarints(rows, leadFollows, uint64(c.Lead))
+		}
+		rows = binary.AppendUvarint(rows, changes)
 		for _, name := range [...]string{c.Via, c.Rollback, c.Run, c.Actor} {
 			rows = codec.AppendBytes(rows, name)
 		}
@@ -96,10 +109,11 @@ func (n *counter) page(span Range) []byte {
 }
 
 // writeCounts writes a table of a page for each counter, or an empty one if any does not pay.
-func writeCounts(out *pageWriter, span Range, counters ...*counter) []pageRef {
+func (x *Index) writeCounts(out *pageWriter, span Range, counters ...*counter) []pageRef {
 	var pages [][]byte
+	leads := x.opts.Leads != nil && x.opts.Leads()
 	for _, n := range counters {
-		if pages = append(pages, n.page(span)); pages[len(pages)-1] == nil {
+		if pages = append(pages, n.page(span, leads)); pages[len(pages)-1] == nil {
 			return nil
 		}
 	}
@@ -143,6 +157,9 @@ func (p *countsPage) decode(packed []byte) (err error) {
 		c.First += hlc.Timestamp(r.Uvarint())
 		c.Last = c.First + hlc.Timestamp(r.Uvarint())
 		changes := r.Uvarint()
+		if c.Lead = 0; changes == leadFollows {
+			c.Lead, changes = hlc.Timestamp(r.Uvarint()), r.Uvarint()
+		}
 		c.Changes, c.System = changes>>1, changes&1 != 0
 		c.Via, c.Rollback, c.Run, c.Actor = name(), name(), name(), name()
 	}

@@ -59,6 +59,8 @@ type Options struct {
 	// PartBlocks is the number of blocks in a full part that has not been merged.
 	PartBlocks int
 	Log        *slog.Logger
+	// Leads reports whether pages of counts may have each count's Lead.
+	Leads func() bool
 	// Archived returns a reader of what Archive was given a ticket for. It fails with ErrLost if waiting would not help.
 	Archived func(ticket []byte) func(buf []byte, offset int64) error
 }

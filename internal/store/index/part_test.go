@@ -85,8 +85,8 @@ func TestALargePartFindsExactlyTheBlocksThatRead(t *testing.T) {
 func FuzzPages(f *testing.F) {
 	f.Add([]byte{0, 1, 5, 0, 0, 2}, []byte{0, 10, 10, 10}, []byte{30, 0}, []byte{1, 0, 0, 10})
 	counts := counter{}
-	counts.add(Count{Labels{Actor: "a"}, 9, 1, 20})
-	f.Add([]byte{0, 1}, []byte{0, 10, 10, 10}, counts.page(Range{0, 30}), []byte{})
+	counts.add(Count{Labels{Actor: "a"}, 9, 2, 20, 1})
+	f.Add([]byte{0, 1}, []byte{0, 10, 10, 10}, counts.page(Range{0, 30}, true), []byte{})
 	f.Fuzz(func(t *testing.T, postings, blocks, counts, directory []byte) {
 		var file bytes.Buffer
 		p, out := &part{Range: Range{0, 30}, blocks: 3}, &pageWriter{out: &file}

@@ -50,7 +50,7 @@ func (x *Index) writeTotals(out *pageWriter, span Range, inputs []*input, pace f
 			return nil, err
 		}
 	}
-	return writeCounts(out, span, hours, labels), nil
+	return x.writeCounts(out, span, hours, labels), nil
 }
 
 // byVia leaves a count the labels that the totals by hour have.

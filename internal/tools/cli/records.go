@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strconv"
@@ -39,7 +40,7 @@ func (a *app) getCommand() *cobra.Command {
 			get = c.Versions().GetAsOf
 		}
 		r, err := get(ctx, args[0], client.Version(asOf))
-		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Actor: r.Actor, Value: r.Value, Partial: r.Partial, OpenConflicts: r.OpenConflicts}
+		record := &recantpb.Record{Key: args[0], Version: uint64(r.Version), Commit: uint64(r.Commit), Actor: r.Actor, Value: r.Value, Partial: r.Partial, OpenConflicts: r.OpenConflicts}
 		if err != nil && client.CodeOf(err) != client.CodeNotFound {
 			return err
 		}
@@ -59,7 +60,7 @@ func (a *app) getCommand() *cobra.Command {
 			} else {
 				a.printRaw(r.Value, "\n")
 			}
-			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(record.Version))
+			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(cmp.Or(record.Commit, record.Version)))
 			a.noteConflicts(record)
 		})
 	})
@@ -225,7 +226,7 @@ func (a *app) listingRecords(cmd *cobra.Command, fields *[]string, begin func(co
 			},
 			columns: columns,
 			cells: func(r *recantpb.Record) []string {
-				return []string{r.Key, readable.Version(r.Version), timeText(r.Version), r.Actor, string(r.Value), strconv.FormatBool(r.Partial)}[:len(columns)]
+				return []string{r.Key, readable.Version(r.Version), timeText(cmp.Or(r.Commit, r.Version)), r.Actor, string(r.Value), strconv.FormatBool(r.Partial)}[:len(columns)]
 			},
 			tableColumns: []string{"key", "version", "actor", "value"},
 			tableRows: func(records []*recantpb.Record) (rows [][]string, _ error) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -68,6 +69,32 @@ func TestAnExpiredTokenStaysSoThroughASetbackAndARestart(t *testing.T) {
 		}
 		s.awaitHealth()
 		requireExpired("after a restart")
+	})
+}
+
+func TestANodeThatRanAloneEndsNoTokenEarly(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		alone, others := s.machines[2], s.machines[:2]
+		for _, m := range others {
+			m.stop()
+		}
+		time.Sleep(40 * time.Second)
+		alone.stop()
+		for _, m := range others {
+			m.start()
+		}
+		time.Sleep(5 * time.Second)
+		token := s.issue("brief", 30*time.Second)
+		if _, err := get(others[0].bearer(token), "k"); err != nil {
+			t.Fatal(err)
+		}
+		alone.start()
+		time.Sleep(5 * time.Second)
+		_, err := get(others[0].bearer(token), "k")
+		if err != nil && recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
+			t.Fatal(err)
+		}
+		knownbug.Shows(t, "token-ends-early", err)
 	})
 }
 

@@ -173,7 +173,7 @@ func (w *world) checkRecords() {
 	var want []record
 	for _, key := range w.log.keys() {
 		if c := w.log.newest(key); c.Value != nil {
-			want = append(want, record{Key: key, Version: c.Version, Time: timeOf(c.Version), Actor: c.Actor, Value: c.Value})
+			want = append(want, record{Key: key, Version: c.Version, Time: c.Time, Actor: c.Actor, Value: c.Value})
 		}
 	}
 	same(w.T, "the records", w.list("/v1/records", bigPage, "prefix", w.space).Records, want)

@@ -66,6 +66,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [history-after-growth](history-after-growth.md) | One copy of a split group's history on each node, and few such nodes |
 | [archived-indexes](archived-indexes.md) | Packing the rows of archived history, and archiving its index of reads |
 | [archive-upkeep](archive-upkeep.md) | Fewer background reads for the floor, followers' kits and the scrub, and Pebble's filters |
+| [paced-scrub](paced-scrub.md) | Spreading the scrub over its day, across restarts |
 | [archive](archive.md) | Moving old history off the replicas, and costs that followed all of it |
 | [archive-limits](archive-limits.md) | The archive on a short disk, over a slow link, and for an emptied node |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |

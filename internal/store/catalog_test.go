@@ -93,7 +93,7 @@ func TestAScrubGoesOnAfterARestart(t *testing.T) {
 					return stop
 				}
 				return nil
-			})
+			}, func() time.Duration { return time.Second })
 			if !errors.Is(err, stop) || errors.Is(err, ErrDamaged) {
 				return err
 			}
@@ -101,7 +101,9 @@ func TestAScrubGoesOnAfterARestart(t *testing.T) {
 		return stop
 	}
 	check(t, scrubInRuns())
-	same(t, "the pass has ended", time.Since(g.Scrubbed()) < time.Hour, true)
+	ended := g.Scrubbed()
+	same(t, "the pass has ended", time.Since(ended.Since) < time.Hour && !ended.UnderWay, true)
+	same(t, "the work of all its runs is added up", ended.Last >= 5*time.Second && ended.Worked == 0, true)
 	sealed := g.manifest()[copyColumn]
 	harms["flip"](t, d, disk, path.Join(g.dir, fmt.Sprintf("copy-%06d-0.seg", len(sealed)-5)))
 	same(t, "the next pass finds late damage", errors.Is(scrubInRuns(), ErrDamaged), true)

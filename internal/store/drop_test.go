@@ -37,7 +37,7 @@ func TestAScrubLeavesNothingInADroppedGroupsFolder(t *testing.T) {
 		case <-time.After(200 * time.Millisecond):
 		}
 	})
-	_ = g.ScrubOn(noStep) // it may fail or not
+	_ = g.ScrubOn(noStep, func() time.Duration { return 0 }) // it may fail or not
 	check(t, <-dropped)
 	if names, err := disk.List(g.dir); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("the folder still has %q (%v)", names, err)

@@ -3,19 +3,22 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/sched/daily"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 const (
 	// scrubRows is how many rows a scrub reads for each step.
 	scrubRows = 256
-	// scrubFile, in a group's folder, has its scrubCursor. It is never synced: an old or torn one only repeats work.
+	// scrubFile, in a group's folder, has its scrubCursor and its progress. It is never synced: an old or torn one only repeats work,
+	// and release 0.4.0 takes this one's for torn.
 	scrubFile = "scrubbed"
 	// A pass notes its place after this many segments, rows, or blocks of change records.
-	noteEverySegments, noteEveryRows, noteEveryBlocks = 16, 1 << 20, 1 << 14
+	noteEverySegments, noteEveryRows, noteEveryBlocks = 16, 1 << 18, 1 << 14
 )
 
 // The stages of a pass. Each column's segments are one.
@@ -30,8 +33,6 @@ const (
 
 // scrubCursor is where a pass goes on.
 type scrubCursor struct {
-	// ended is when the last pass did, in Unix seconds. It is zero while one is under way.
-	ended int64
 	stage int
 	// at is the next segment's number, the first version of the next block of change records, or an index's slot.
 	at uint64
@@ -54,35 +55,53 @@ func (g *Group) Scrub(step func() error) error {
 	return g.notice((&scrub{group: g, step: step, note: noStep}).run())
 }
 
-func (g *Group) loadScrubCursor() (scrubCursor, error) {
+func (g *Group) loadScrubNote() (daily.Progress, scrubCursor, error) {
 	r, err := g.store.readNote(g.store.fs.PathJoin(g.dir, scrubFile))
-	if c := (scrubCursor{int64(r.Uvarint()), int(r.Byte()), r.Uvarint(), string(r.Bytes())}); r.Done() {
-		return c, err
+	var p daily.Progress
+	if since := r.Uvarint(); since != 0 {
+		p.Since = time.Unix(int64(since), 0)
 	}
-	return scrubCursor{}, err
+	c := scrubCursor{int(r.Byte()), r.Uvarint(), string(r.Bytes())}
+	if p.UnderWay = c != (scrubCursor{}); !r.Done() { // release 0.4.0 wrote no more
+		p.Worked, p.Last = time.Duration(r.Uvarint()), time.Duration(r.Uvarint())
+	}
+	if !r.Done() {
+		return daily.Progress{}, scrubCursor{}, err
+	}
+	return p, c, err
 }
 
-// Scrubbed returns when ScrubOn last ended a pass. It is the start of Unix time if none has ended since one began.
-func (g *Group) Scrubbed() time.Time {
-	c, _ := g.loadScrubCursor() // ScrubOn reports the error
-	return time.Unix(c.ended, 0)
+func (c scrubCursor) encode(p daily.Progress) []byte {
+	note := append(binary.AppendUvarint(nil, uint64(max(p.Since.Unix(), 0))), byte(c.stage))
+	note = codec.AppendBytes(binary.AppendUvarint(note, c.at), c.row)
+	return binary.AppendUvarint(binary.AppendUvarint(note, uint64(p.Worked)), uint64(p.Last))
 }
 
-// ScrubOn is Scrub, but goes on from where the last call stopped, even if that was before a restart.
-func (g *Group) ScrubOn(step func() error) (err error) {
-	s, path := &scrub{group: g, step: step}, g.store.fs.PathJoin(g.dir, scrubFile)
-	if s.scrubCursor, err = g.loadScrubCursor(); err != nil {
+// Scrubbed returns what ScrubOn last noted.
+func (g *Group) Scrubbed() daily.Progress {
+	p, _, _ := g.loadScrubNote() // ScrubOn reports the error
+	return p
+}
+
+// ScrubOn is Scrub, but goes on from where the last call stopped, even if that was before a restart. It notes with its place
+// the work that worked says this call has had.
+func (g *Group) ScrubOn(step func() error, worked func() time.Duration) error {
+	before, from, err := g.loadScrubNote()
+	if err != nil {
 		return err
 	}
-	s.note = func() error {
-		note := append(binary.AppendUvarint(nil, uint64(s.ended)), byte(s.stage))
-		note = codec.AppendBytes(binary.AppendUvarint(note, s.at), s.row)
-		return g.inFolder(func() error { return g.store.writeNote(path, note) })
+	write := func(c scrubCursor, p daily.Progress) error {
+		return g.inFolder(func() error { return g.store.writeNote(g.store.fs.PathJoin(g.dir, scrubFile), c.encode(p)) })
 	}
-	s.ended = 0
+	s := &scrub{scrubCursor: from, group: g, step: step}
+	s.note = func() error {
+		if before.Since.IsZero() && s.scrubCursor != (scrubCursor{}) {
+			before.Since = time.Now()
+		}
+		return write(s.scrubCursor, daily.Progress{Since: before.Since, Worked: before.Worked + worked(), Last: before.Last})
+	}
 	if err = s.run(); err == nil {
-		s.scrubCursor = scrubCursor{ended: time.Now().Unix()}
-		err = s.note()
+		err = write(scrubCursor{}, daily.Progress{Since: time.Now(), Last: before.Worked + worked()})
 	}
 	return g.notice(err)
 }
@@ -91,7 +110,11 @@ func (s *scrub) run() error {
 	var damage error
 	for ; s.stage < stageCount; s.scrubCursor = (scrubCursor{stage: s.stage + 1}) {
 		var err error
+		if damage == nil {
+			err = s.note()
+		}
 		switch {
+		case err != nil:
 		case s.stage < columnCount:
 			err = s.checkSegments(&damage)
 		case damage != nil:
@@ -152,24 +175,37 @@ func (s *scrub) checkDerived() error {
 }
 
 func (s *scrub) checkRows() error {
+	for {
+		more, err := s.checkSomeRows()
+		if err != nil {
+			return err
+		}
+		if !more {
+			return s.group.store.db.CheckTables(s.group.space(), s.step)
+		}
+		if err := s.note(); err != nil {
+			return err
+		}
+	}
+}
+
+// checkSomeRows has a cursor of its own, as an open one keeps every table that compactions replace, and a pass takes hours.
+func (s *scrub) checkSomeRows() (more bool, _ error) {
 	rows, err := s.group.cursor()
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer rows.Close()
 	for n, ok := 0, rows.Seek(s.row); ok && err == nil; n, ok = n+1, rows.Next() {
-		if n%noteEveryRows == 0 {
-			s.row = rows.Key
-			err = s.note()
+		if n == noteEveryRows {
+			s.row = strings.Clone(rows.Key)
+			return true, nil
 		}
-		if n%scrubRows == 0 && err == nil {
+		if n%scrubRows == 0 {
 			err = s.step()
 		}
 	}
-	if err := errors.Join(err, rows.Err()); err != nil {
-		return err
-	}
-	return s.group.store.db.CheckTables(s.group.space(), s.step)
+	return false, errors.Join(err, rows.Err())
 }
 
 // checkChain starts at the first block whose changes are all on this disk, from the hash that is kept for it.

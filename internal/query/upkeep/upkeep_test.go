@@ -242,7 +242,7 @@ func TestTheScrubFindsAndAddsAMissingRow(t *testing.T) {
 			w.SetIndexRow(w.Catalog().Find(onN), append(fieldindex.AppendCurrent(nil), s.places(hlc.Max)[0]...), nil)
 			return nil
 		}))
-		if s.must(s.Group.ScrubOn(s.Ctx.Err)); !strings.Contains(s.logged.String(), "records=1") {
+		if s.must(s.Group.ScrubOn(s.Ctx.Err, func() time.Duration { return 0 })); !strings.Contains(s.logged.String(), "records=1") {
 			t.Errorf("the log has %q", &s.logged)
 		}
 		s.requireWhole(10)

@@ -3,41 +3,51 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/sched/daily"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-const (
-	firstScrubAfter, scrubEvery = time.Minute, 24 * time.Hour
-	// A pass that spare time has not ended within scrubDueAfter takes time from jobs, for the rest of its day.
-	scrubDueAfter = 2 * time.Hour
-)
+const firstScrubAfter = time.Minute
 
-// scrub reads everything, so that damage is found while the other replicas can still mend it.
+var errScrubEnded = errors.New("the replica is gone")
+
+// scrub reads everything once a day, so that damage is found while the other replicas can still mend it.
 func (h *Host) scrub(ctx context.Context) error {
-	for next := time.Now().Add(firstScrubAfter); wait.Sleep(ctx, time.Until(next)); {
-		next = time.Now().Add(scrubEvery)
-		h.scrubAll(ctx)
+	if wait.Sleep(ctx, firstScrubAfter) {
+		daily.Run(ctx, h.Budget.Start(budget.Scrub, ""), func() (all []scrubbed) {
+			for _, r := range h.Replicas() {
+				all = append(all, scrubbed{r})
+			}
+			return all
+		})
 	}
 	return nil
 }
 
-func (h *Host) scrubAll(ctx context.Context) {
-	job := h.Budget.StartDue(time.Now().Add(scrubDueAfter), "scrub")
-	// The one that has waited longest goes first, so that restarts starve none.
-	for _, r := range slices.SortedStableFunc(slices.Values(h.Replicas()), func(a, b *Replica) int { return a.store.Scrubbed().Compare(b.store.Scrubbed()) }) {
-		err := r.store.ScrubOn(func() error { return job.Step(ctx) })
-		job.Pause()
-		if r.Dropped() {
-			continue
+// scrubbed is a replica as an item of the daily work.
+type scrubbed struct{ replica *Replica }
+
+func (s scrubbed) Progress() daily.Progress { return s.replica.store.Scrubbed() }
+func (s scrubbed) Bytes() int64             { return s.replica.store.DiskBytes() }
+
+func (s scrubbed) Pass(step func() error, worked func() time.Duration) error {
+	r := s.replica
+	err := r.store.ScrubOn(func() error {
+		if r.Dropped() { // an open file would keep its room
+			return errScrubEnded
 		}
-		if errors.Is(err, store.ErrDamaged) {
-			h.Log.Warn("the scrub found damage", "shards", r, "error", err)
-		} else if err != nil && ctx.Err() == nil {
-			h.Log.Warn("the scrub did not finish", "shards", r, "error", err)
-		}
+		return step()
+	}, worked)
+	switch {
+	case err == nil, r.Dropped():
+	case errors.Is(err, store.ErrDamaged):
+		r.host.Log.Warn("the scrub found damage", "shards", r, "error", err)
+	case !errors.Is(err, context.Canceled):
+		r.host.Log.Warn("the scrub did not finish", "shards", r, "error", err)
 	}
+	return err
 }

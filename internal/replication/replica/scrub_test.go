@@ -16,8 +16,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// Other upkeep holds all of that class's turns, so the first pass takes five hours.
-func TestAScrubBeginsEachDayHoweverLongTheLastTook(t *testing.T) {
+// Others hold all of that class's turns, so the first pass takes five hours. The node restarts each hour from then on.
+func TestEachGroupIsScrubbedOnceADayAcrossRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		st, err := store.Open(vfs.NewMem(), "store", []cluster.GroupID{1, 2}, store.Options{CacheBytes: 1 << 20, Unpaced: true})
 		if err != nil {
@@ -37,7 +37,7 @@ func TestAScrubBeginsEachDayHoweverLongTheLastTook(t *testing.T) {
 		defer cancel()
 		var others []*budget.Job
 		for taking, stop := context.WithTimeout(ctx, time.Second); ; {
-			job := h.Budget.Start(budget.Upkeep, "other")
+			job := h.Budget.Start(budget.Scrub, "other")
 			if job.Step(taking) != nil {
 				stop()
 				break
@@ -45,16 +45,27 @@ func TestAScrubBeginsEachDayHoweverLongTheLastTook(t *testing.T) {
 			others = append(others, job)
 		}
 		running.Go(func() { _ = h.scrub(ctx) })
-		day := time.Now()
 		time.Sleep(5 * time.Hour)
 		for _, job := range others {
 			job.Pause()
 		}
-		for range 3 {
-			day = day.Add(24 * time.Hour)
-			if time.Sleep(time.Until(day) + time.Hour); a.Scrubbed().Before(day) || b.Scrubbed().Before(day) {
-				t.Fatalf("at %v, the groups were last scrubbed at %v and %v", time.Now(), a.Scrubbed(), b.Scrubbed())
+		time.Sleep(time.Minute)
+		cancel()
+		running.Wait()
+		passes := map[time.Time]bool{}
+		for range 3 * 24 {
+			hour, stop := context.WithTimeout(t.Context(), time.Hour)
+			_ = h.scrub(hour)
+			stop()
+			for _, g := range []*store.Group{a, b} {
+				if ended := g.Scrubbed(); ended.UnderWay || time.Since(ended.Since) > 24*time.Hour {
+					t.Fatalf("at %v, a group was last scrubbed at %v", time.Now(), ended)
+				}
 			}
+			passes[a.Scrubbed().Since] = true
+		}
+		if len(passes) != 4 {
+			t.Errorf("the first pass and three days made %d", len(passes))
 		}
 	})
 }

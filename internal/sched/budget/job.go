@@ -17,7 +17,6 @@ type Job struct {
 	granted chan error
 	// callBegan is the age of a batch, when one must be refused.
 	callBegan time.Time
-	due       time.Time
 
 	// These belong to the present turn, and are under the budget's lock.
 	class                   Class
@@ -39,13 +38,6 @@ func (b *Budget) Start(class Class, caller string) *Job {
 
 // SetCaller has the job's later turns charged to another caller. Call it between turns.
 func (j *Job) SetCaller(caller string) { j.lane.Caller = caller }
-
-// StartDue returns a job of Upkeep that gets a larger reserve once it is late.
-func (b *Budget) StartDue(due time.Time, caller string) *Job {
-	j := b.Start(Upkeep, caller)
-	j.due = due
-	return j
-}
 
 // Listing tells the pages of one question from a caller's others. Zero is none.
 type Listing uint64

@@ -81,9 +81,6 @@ func (l *ledger) open(j *Job, classes *[classCount]class, now time.Time) {
 			j.class = j.costlyClass
 		}
 	}
-	if !j.due.IsZero() && now.After(j.due) {
-		j.class = overdue
-	}
 	j.caller = join(l.callers, callerKey(j.class, j.lane), classes[j.class].level)
 	j.person = join(l.people, accountKey{j.class, j.lane}, j.caller.level)
 }

@@ -3,7 +3,6 @@ package budget
 import (
 	"context"
 	"testing"
-	"time"
 )
 
 // People and replication leave 30% of the core, which is about half of what these reserves come to.
@@ -31,16 +30,15 @@ func TestNoClassStarvesWhenTheReservesCannotAllBeMet(t *testing.T) {
 	})
 }
 
-func TestLateUpkeepGetsMoreTimeBesideJobsThatRunFlatOut(t *testing.T) {
+func TestTheScrubGetsMoreTimeThanOtherUpkeepBesideJobsThatRunFlatOut(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		b := simulated(1)
 		b.saturate(t.Context())
-		scrub := b.StartDue(time.Now().Add(runLength), "")
-		if worked := b.work(t, scrub)[0]; worked > runLength/100 {
-			t.Errorf("before it was due, it worked for %v of %v", worked, runLength)
+		if worked := b.work(t, b.Start(Upkeep, ""))[0]; worked > runLength/100 {
+			t.Errorf("upkeep worked for %v of %v", worked, runLength)
 		}
-		if worked := b.work(t, scrub)[0]; worked < runLength/8 || worked > runLength/5 {
-			t.Errorf("once it was late, it worked for %v of %v", worked, runLength)
+		if worked := b.work(t, b.Start(Scrub, ""))[0]; worked < runLength/8 || worked > runLength/5 {
+			t.Errorf("the scrub worked for %v of %v", worked, runLength)
 		}
 	})
 }

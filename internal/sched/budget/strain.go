@@ -8,7 +8,7 @@ const (
 	strainAfter = 200 * time.Millisecond
 	// strainLasts outlasts the moments in which the jobs queue at some other node.
 	strainLasts = 3 * time.Second
-	// Late upkeep is put off for putOffPart of the time at most, and for longestPutOff at once. Its reserve allows for that.
+	// The scrub is put off for putOffPart of the time at most, and for longestPutOff at once. Its reserve allows for that.
 	putOffPart, longestPutOff = 1.0 / 24, 10 * time.Minute
 )
 
@@ -41,9 +41,9 @@ func (s *strain) note(long time.Duration, now time.Time) {
 func (s *strain) rest(class Class, debt time.Duration, now time.Time) time.Duration {
 	switch {
 	case !s.on(now):
-	case class == overdue && s.putOff.debt(now) <= 0:
+	case class == Scrub && s.putOff.debt(now) <= 0:
 		return s.until.Sub(now)
-	case class == overdue, class == Upkeep:
+	case class == Scrub, class == Upkeep:
 		return min(debt, s.until.Sub(now))
 	}
 	return 0

@@ -18,28 +18,27 @@ func (n *testNode) swamp(t *testing.T) {
 	time.Sleep(time.Second)
 }
 
-func TestLateUpkeepWaitsUnderStrain(t *testing.T) {
+func TestTheScrubWaitsUnderStrain(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		b := simulated(1)
 		b.swamp(t)
-		if worked := b.work(t, b.StartDue(time.Now().Add(-time.Second), ""))[0]; worked > 0 {
+		if worked := b.work(t, b.Start(Scrub, ""))[0]; worked > 0 {
 			t.Errorf("it worked for %v", worked)
 		}
 	})
 }
 
-// With 15% of the cores from its third hour on, a scrub ends within its day.
-func TestADayOfStrainLeavesLateUpkeepItsTime(t *testing.T) {
+func TestADayOfStrainLeavesTheScrubItsTime(t *testing.T) {
 	const step, day = 100 * time.Millisecond, 22 * time.Hour
 	s, began := newStrain(), time.Now()
 	var rested time.Duration
 	for now := began; now.Sub(began) < day; now = now.Add(step) {
-		if s.rest(overdue, 0, now) > 0 {
+		if s.rest(Scrub, 0, now) > 0 {
 			rested += step
 		}
 		s.note(time.Second, now)
 	}
-	if part := reserves[overdue] * float64(day-rested) / float64(day); rested < longestPutOff || part < 0.15 {
+	if part := reserves[Scrub] * float64(day-rested) / float64(day); rested < longestPutOff || part < 0.15 {
 		t.Errorf("it rested for %v, which left it %.3f of the cores", rested, part)
 	}
 }

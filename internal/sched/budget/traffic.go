@@ -36,7 +36,7 @@ func (b *Budget) quotaWait(c *class, now time.Time) time.Duration {
 		b.traffic.last = now
 	}
 	wait := processQuota.Load().wait()
-	if (c == &b.classes[Export] || c == &b.classes[overdue] || c == &b.classes[Upkeep]) && now.Sub(b.traffic.last) < quietAfter {
+	if (c == &b.classes[Export] || c == &b.classes[Scrub] || c == &b.classes[Upkeep]) && now.Sub(b.traffic.last) < quietAfter {
 		return max(wait, exportsQuota.Load().wait())
 	}
 	return wait

@@ -22,20 +22,29 @@ import (
 // CheckTables reads from the disk, past Pebble's cache and the system's, each table that has rows of a space, and checks its
 // blocks' checksums. It calls step after each stepBytes, and stops at its error.
 func (db *DB) CheckTables(space Space, step func() error) error {
-	rows, err := db.NewCursor(space) // it keeps the DB open
-	if err != nil {
+	var tables []uint64
+	err := db.whileOpen(func() (err error) {
+		span := space.span()
+		tables, err = db.tablesInUse(pebble.WithKeyRangeFilter(span.Start, span.End))
 		return err
-	}
-	defer rows.Close()
-	span := space.span()
-	tables, err := db.tablesInUse(pebble.WithKeyRangeFilter(span.Start, span.End))
+	})
 	for i := 0; i < len(tables) && err == nil; i++ {
-		err = db.checkNumbered(tables[i], step)
+		err = db.whileOpen(func() error { return db.checkNumbered(tables[i], step) })
 	}
 	if errors.Is(err, codec.ErrDamaged) {
 		db.onDamage(err)
 	}
 	return err
+}
+
+// whileOpen keeps the DB open during work. That also keeps every table that compactions replace, so work must be short.
+func (db *DB) whileOpen(work func() error) error {
+	rows, err := db.NewCursor(0)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	return work()
 }
 
 // CheckFiles is CheckTables for all spaces, a part at a time. It goes down from a table's number for about some time, and

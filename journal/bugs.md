@@ -218,6 +218,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Exports of archived history read 40 times their size](bugs/exports-read-whole-chunks.md).
 - [One stall of a node ended a get or a write that was past RetryFor](bugs/stall-ends-last-get-or-write.md).
 - [Reads of transactions' keys stalled for longer than the bound on locks](bugs/locked-reads-stall-past-the-bound.md).
+- [A stall of under half a second deposed a leader](bugs/short-stall-deposes-leader.md).
 - [A field of the layout could be dropped with no error](bugs/layout-drops-new-field.md).
 - [After a restore that lost writes, no answer said so](bugs/restore-names-no-gap.md).
 - [The storms did not count a damaged store as a lost disk](bugs/storm-misses-damaged-store.md).

@@ -16,6 +16,8 @@ var (
 	shardsShort = prometheus.NewDesc("recant_shards_under_replicated", "Shards that this node leads, of which a replica is missing or does not answer.", nil, nil)
 	doubtful    = prometheus.NewDesc("recant_replicas_doubtful", "Replicas here that do not vote until they have learned what their disk may have forgotten.", nil, nil)
 	followerLag = prometheus.NewDesc("recant_follower_lag_seconds", "The age of the oldest committed write that a follower of this node has yet to log.", []string{"follower"}, nil)
+	missed      = prometheus.NewDesc("recant_leaders_missed_total", "Times that a replica here gave up on its leader.", []string{"why"}, nil)
+	handovers   = prometheus.NewDesc("recant_handovers_total", "Times that a leader here began to hand over.", []string{"why"}, nil)
 	applyLag    = prometheus.NewDesc("recant_apply_lag_seconds", "The age of the oldest committed write that this node has yet to apply.", nil, nil)
 )
 
@@ -39,13 +41,18 @@ func newReplicationMetrics(h *replica.Host) replicationMetrics {
 }
 
 func (m replicationMetrics) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{m.syncs.Desc(), shardsShort, doubtful, followerLag, applyLag} {
+	for _, desc := range []*prometheus.Desc{m.syncs.Desc(), shardsShort, doubtful, followerLag, applyLag, missed, handovers} {
 		out <- desc
 	}
 }
 
 func (m replicationMetrics) Collect(out chan<- prometheus.Metric) {
 	out <- m.syncs
+	for desc, reasons := range map[*prometheus.Desc]*replica.Reasons{missed: &m.host.Missed, handovers: &m.host.Handovers} {
+		for why, count := range reasons.Counts() {
+			out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), string(why))
+		}
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)
 	defer cancel()
 	health, err := m.host.Health(ctx)

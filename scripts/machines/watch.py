@@ -18,7 +18,7 @@ import urllib.request
 EVERY = 2
 STACKS_EVERY = 3
 METRICS = re.compile(
-    r"^(?:recant_)?((?:items|refusals|elections_won|changes_hashed)_total|shards_led|stored_bytes|apply_lag_seconds"
+    r"^(?:recant_)?((?:items|refusals|elections_won|leaders_missed|handovers|changes_hashed)_total|shards_led|stored_bytes|apply_lag_seconds"
     r"|batch_\w+|(?:log_sync|request)_seconds_(?:sum|count)|background\w+|process_resident_memory_bytes)(\{.*\})? (\S+)$",
     re.MULTILINE,
 )

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 
@@ -33,6 +34,9 @@ type socket struct {
 
 // Under returns the connection on which to start TLS.
 func Under(raw net.Conn) net.Conn { return &socket{Conn: rawio.Conn(raw)} }
+
+// Unanswered is for rawio.Unanswered.
+func (s *socket) Unanswered() time.Duration { return rawio.Unanswered(s.Conn) }
 
 func (s *socket) Write(record []byte) (int, error) {
 	if outbox := s.outbox.Load(); outbox != nil {

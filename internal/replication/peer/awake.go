@@ -18,7 +18,13 @@ type round struct {
 	awake time.Duration
 }
 
-func (c *awakeClock) beginRound() { c.last.Store(&round{time.Now(), c.now()}) }
+// beginRound returns how late the round is.
+func (c *awakeClock) beginRound() (late time.Duration) {
+	if last := c.last.Swap(&round{time.Now(), c.now()}); last != nil {
+		late = time.Since(last.began) - helloEvery
+	}
+	return late
+}
 
 func (c *awakeClock) now() time.Duration {
 	last := c.last.Load()

@@ -22,7 +22,9 @@ const (
 func (t *Transport) greet(ctx context.Context) {
 	news := timeNews{told: time.Now()}
 	for followed := (*cluster.Layout)(nil); ctx.Err() == nil; {
-		t.awake.beginRound()
+		if late := t.awake.beginRound(); late > shortestPatience {
+			t.Log.Info("this process stood still", "for", late.Round(time.Millisecond))
+		}
 		if layout := t.View.Layout(); layout != followed {
 			t.follow(ctx, layout)
 			followed, t.sharesGroupsWith = layout, layout.PeersOf(t.Identity.Self)

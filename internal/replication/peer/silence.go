@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/rawio"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
 // A peer is silent once nothing has come from it for half as long again as the longest gap that its link
 // has lately had. So a steady link is given up quickly, and one that has stalled once is not given up for
-// the same again. A wrong guess costs little: an election needs most replicas to have made it.
+// the same again. An election needs most replicas to have made the same guess.
+//
+// If the peer's machine still acknowledges what is sent to it, it has neither lost power nor been cut off, and its process
+// has not ended. That is then only stalled, and gets the longest patience. See journal/bugs/short-stall-deposes-leader.md.
 const (
 	// shortestPatience leaves a hello 50 ms to be late in, and readGrace besides.
 	shortestPatience, longestPatience = 150 * time.Millisecond, 600 * time.Millisecond
@@ -84,23 +88,25 @@ func (g *gaps) rearm() {
 	g.alarm.Reset(patience)
 }
 
-func (g *gaps) patienceLeft() time.Duration {
-	return time.Duration(g.last.Load()+g.patience.Load()) - time.Since(g.began)
+// patienceLeft takes how long ago the peer's machine last answered.
+func (g *gaps) patienceLeft(unanswered time.Duration) time.Duration {
+	quiet, patience := time.Since(g.began)-time.Duration(g.last.Load()), time.Duration(g.patience.Load())
+	return max(patience-quiet, min(patience-unanswered, longestPatience-quiet))
 }
 
 // watch calls silenced each time that the peer goes silent, until ctx ends.
-func (g *gaps) watch(ctx context.Context, silenced func()) {
+func (g *gaps) watch(ctx context.Context, unanswered func() time.Duration, silenced func()) {
 	for {
 		select {
 		case <-g.alarm.C:
 		case <-ctx.Done():
 			return
 		}
-		for stalled := true; stalled && g.patienceLeft() <= 0; {
+		for stalled := true; stalled && g.patienceLeft(unanswered()) <= 0; {
 			began := time.Now()
 			stalled = wait.Sleep(ctx, readGrace) && time.Since(began) > 2*readGrace
 		}
-		if left := g.patienceLeft(); left > 0 {
+		if left := g.patienceLeft(unanswered()); left > 0 {
 			g.alarm.Reset(left)
 		} else if ctx.Err() == nil {
 			g.overdue.Store(true) // if bytes have only just come, the next undo this
@@ -127,6 +133,33 @@ func (r heardReader) Read(p []byte) (int, error) {
 func (t *Transport) Silent(id cluster.NodeID) bool {
 	l := t.linkTo(id)
 	return l != nil && l.gaps.overdue.Load() || t.LongSilent(id)
+}
+
+// Silence is the way in which a peer is Silent.
+type Silence string
+
+// The ways, in the words of logs and metrics.
+const (
+	Disconnected Silence = "disconnected"
+	// Unreachable is a machine that is off, cut off or frozen as a whole.
+	Unreachable Silence = "unreachable"
+	// Stalled is a process that sends nothing, on a machine that answers.
+	Stalled Silence = "stalled"
+)
+
+// SilenceOf is for a node that is Silent.
+func (t *Transport) SilenceOf(id cluster.NodeID) Silence {
+	l := t.linkTo(id)
+	if l == nil {
+		return Disconnected
+	}
+	switch conn, _ := l.current(); {
+	case conn == nil:
+		return Disconnected
+	case rawio.Unanswered(conn.NetConn()) > shortestPatience+l.gaps.jitter():
+		return Unreachable
+	}
+	return Stalled
 }
 
 // Late reports whether a node was silent so recently that what comes from it now may have been sent meanwhile.

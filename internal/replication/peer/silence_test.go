@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,9 @@ func TestPatienceFollowsTheLinksGaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, silences := newGaps(), make(chan time.Time, 1)
 		g.connected()
-		go g.watch(t.Context(), func() { silences <- time.Now() })
+		var answersUntil atomic.Int64
+		unanswered := func() time.Duration { return max(time.Since(time.Unix(0, answersUntil.Load())), 0) }
+		go g.watch(t.Context(), unanswered, func() { silences <- time.Now() })
 		hellos := func(d time.Duration) {
 			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(helloEvery) {
 				g.heard()
@@ -42,6 +45,11 @@ func TestPatienceFollowsTheLinksGaps(t *testing.T) {
 		requireNoticed(time.Second, 625*ms, "after the longest")
 		hellos(5 * time.Minute)
 		requireNoticed(time.Second, 175*ms, "once they are forgotten")
+		answersUntil.Store(time.Now().Add(200 * ms).UnixNano())
+		requireNoticed(time.Second, 375*ms, "with a machine that answers for 200 ms more")
+		answersUntil.Store(time.Now().Add(time.Hour).UnixNano())
+		requireNoticed(time.Second, 625*ms, "with a machine that goes on answering")
+		requireNoticed(590*ms, 0, "with such a machine")
 	})
 }
 

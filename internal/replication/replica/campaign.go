@@ -91,7 +91,7 @@ func (r *Replica) seekLeader() {
 	case leader == h.Self: // its term's first entry has yet to commit
 	case leader != 0:
 		if c.failures = 0; h.Peers.Silent(leader) || h.ticks > r.ledTick+patienceTicks+round {
-			r.suspect(leader)
+			r.suspect(leader, quiet)
 		}
 	case c.candidate == 0:
 		r.campaignInTurn(r.turnLength())
@@ -129,13 +129,14 @@ func (r *Replica) takeTurn() {
 
 // suspect reacts to a peer's silence or closed connection. If the peer lives, the others refuse the pre-vote.
 // The first in turn campaigns at once. The others may well notice a moment after it, and then answer it.
-func (r *Replica) suspect(node cluster.NodeID) {
+func (r *Replica) suspect(node cluster.NodeID, why Reason) {
 	if r.raft == nil {
 		return
 	}
 	if r.noteCutOff(); r.Leader() != node || r.raft.BasicStatus().Lead != uint64(node) {
 		return
 	}
+	r.host.noteMissed(node, why)
 	_ = r.raft.ForgetLeader()
 	r.touch()
 	r.hurry()
@@ -151,7 +152,7 @@ func (r *Replica) suspect(node cluster.NodeID) {
 
 func (r *Replica) answerPreVote(asked *raftpb.Message) {
 	if asked.GetTerm() > r.raft.BasicStatus().GetTerm() { // if it is from the leader, that has stepped down
-		r.suspect(cluster.NodeID(asked.GetFrom()))
+		r.suspect(cluster.NodeID(asked.GetFrom()), steppedDown)
 	}
 	h, c, status := r.host, &r.election.campaign, r.raft.BasicStatus()
 	theirs, live := restart.At(asked.GetLogTerm(), asked.GetIndex()), r.liveVoters()

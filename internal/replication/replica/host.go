@@ -70,6 +70,8 @@ type Host struct {
 	FencedSources FencedSources
 	// Companion may be too.
 	Companion Companion
+	// Missed counts the leaders that its replicas have given up on, and Handovers those that they have begun.
+	Missed, Handovers Reasons
 
 	holding               atomic.Pointer[holding]
 	onLead, onLeadControl []func(context.Context, *Replica)

@@ -77,7 +77,7 @@ func (r *Replica) leaveJoint(l *leadership, layout *cluster.Layout) {
 	if stays(r.host.Self) {
 		r.proposeChange(l, layout, m.successor())
 	} else {
-		r.handOver(r.bestSuccessorAmong(stays))
+		r.handOver(r.bestSuccessorAmong(stays), leaving)
 	}
 }
 

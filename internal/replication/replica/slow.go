@@ -121,10 +121,9 @@ func (r *Replica) yieldIfSlow() {
 	}
 	for _, id := range quicker {
 		if id != r.lead.Load().refusedBy && r.keepsUp(id) && r.fitToLead(id) {
-			h.Log.Info("handing over to a node that is much quicker", "shards", r, "peer", h.Layout().Node(id).Name)
 			h.reluctantUntil = h.ticks + reluctantTicks
 			r.yielding = yielding{term: r.voter.Term, notDueBackUntil: h.reluctantUntil}
-			r.handOver(id)
+			r.handOver(id, slower)
 			return
 		}
 	}

@@ -1,13 +1,12 @@
 package sim
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
@@ -39,18 +38,41 @@ func TestASuddenDelayDeposesNoLeaderAndFailsNoWrite(t *testing.T) {
 	}
 }
 
-// A cut link holds its bytes, so to the others this is a stall.
 func TestAStallOfUnderHalfASecondDeposesNoLeader(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
-		time.Sleep(5 * time.Second)
+		time.Sleep(time.Minute) // the links become as impatient as they get
 		leader, _ := s.roles()
-		before, heal := s.elections(), s.isolate(leader)
-		time.Sleep(400 * time.Millisecond)
+		before, heal := s.elections(), s.network.Stall(leader.host)
+		time.Sleep(490 * time.Millisecond)
 		heal()
-		var deposed error
 		if time.Sleep(time.Second); s.elections() > before {
-			deposed = errors.New("there was an election")
+			t.Error("there was an election")
 		}
-		knownbug.Shows(s.t, "short-stall-deposes-leader", deposed)
 	})
+}
+
+func TestALostLeaderIsReplacedInTimeAndItsFollowersSayWhy(t *testing.T) {
+	for why, c := range map[string]struct {
+		fault  func(*machine) (heal func())
+		within time.Duration
+	}{
+		"disconnected": {func(m *machine) func() { m.kill(); return m.start }, 50 * time.Millisecond},
+		"unreachable":  {func(m *machine) func() { return m.world.isolate(m) }, 350 * time.Millisecond},
+		"stalled":      {func(m *machine) func() { return m.world.network.Stall(m.host) }, 700 * time.Millisecond},
+	} {
+		t.Run(why, func(t *testing.T) {
+			runScenario(t, oneGroup(3), func(s *scenario) {
+				time.Sleep(5 * time.Second)
+				leader, _ := s.roles()
+				before := s.elections()
+				defer c.fault(leader)()
+				if time.Sleep(c.within); s.elections() == before {
+					t.Errorf("after %v, there has been no election", c.within)
+				}
+				if want := "peer=" + leader.name + " why=" + why; !strings.Contains(s.diary.String(), want) {
+					t.Errorf("no log says %s", want)
+				}
+			})
+		})
+	}
 }

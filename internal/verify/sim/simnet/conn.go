@@ -26,7 +26,10 @@ type conn struct {
 	peer  *conn
 	woken chan struct{}
 
-	inbound  []packet
+	inbound []packet
+	// answered is when the other end's machine last acknowledged a write, and answers when it will the later ones.
+	answered time.Time
+	answers  []time.Time
 	deadline time.Time
 	err      error // fails all further reads and writes
 }
@@ -71,10 +74,27 @@ func (c *conn) Write(data []byte) (int, error) {
 		n.writes++
 		n.sent[c.route] += len(data)
 		c.send(packet{data: bytes.Clone(data)})
+		if c.takeAnswers(); n.answers(c.route.from, c.route.to) {
+			c.answers = append(c.answers, time.Now().Add(n.longest(c.route)+n.longest(c.peer.route)))
+		}
 	case n.answers(c.route.from, c.route.to):
 		c.peer.send(packet{err: syscall.ECONNRESET})
 	}
 	return len(data), nil
+}
+
+func (c *conn) takeAnswers() {
+	for len(c.answers) > 0 && !c.answers[0].After(time.Now()) {
+		c.answered, c.answers = c.answers[0], c.answers[1:]
+	}
+}
+
+// Unanswered is for rawio.Unanswered.
+func (c *conn) Unanswered() time.Duration {
+	c.stack.network.mu.Lock()
+	defer c.stack.network.mu.Unlock()
+	c.takeAnswers()
+	return time.Since(c.answered)
 }
 
 func (c *conn) Read(buf []byte) (int, error) {
@@ -106,7 +126,7 @@ func (c *conn) take(buf []byte) (taken int, until time.Time, err error) {
 	if until = c.deadline; !until.IsZero() && !until.After(now) {
 		return 0, until, os.ErrDeadlineExceeded
 	}
-	for len(c.inbound) > 0 && taken < len(buf) && n.cuts[c.peer.route] == 0 {
+	for len(c.inbound) > 0 && taken < len(buf) && n.cuts[c.peer.route]+n.stalls[c.route.from]+n.stalls[c.route.to] == 0 {
 		p := &c.inbound[0]
 		if p.arrives.After(now) {
 			if until.IsZero() || p.arrives.Before(until) {

@@ -26,6 +26,7 @@ type Network struct {
 	latency time.Duration
 	// cuts counts the reasons why a route is cut, so that faults can overlap.
 	cuts      map[route]int
+	stalls    map[Host]int
 	delays    map[route]time.Duration
 	lengths   map[route]time.Duration
 	sent      map[route]int
@@ -39,7 +40,7 @@ type Network struct {
 func New(seed uint64, latency time.Duration) *Network {
 	return &Network{
 		rng: rand.New(rand.NewPCG(seed, 0)), latency: latency,
-		cuts: map[route]int{}, delays: map[route]time.Duration{}, lengths: map[route]time.Duration{},
+		cuts: map[route]int{}, stalls: map[Host]int{}, delays: map[route]time.Duration{}, lengths: map[route]time.Duration{},
 		sent: map[route]int{}, off: map[Host]bool{}, listeners: map[string]*listener{},
 	}
 }
@@ -73,6 +74,20 @@ func (n *Network) Cut(from, to Host) (heal func()) {
 			}
 		}
 	})
+}
+
+// Stall holds back all that a host's process sends and is sent, until heal is called. Its machine still acknowledges.
+func (n *Network) Stall(host Host) (heal func()) {
+	add := func(stalls int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.stalls[host] += stalls
+		for _, c := range n.conns {
+			c.wake()
+		}
+	}
+	add(1)
+	return sync.OnceFunc(func() { add(-1) })
 }
 
 // Delay adds up to d to each packet from one host to another, until heal is called.
@@ -111,6 +126,8 @@ func (n *Network) arrival(r route) time.Time {
 	spread := n.latency/2 + n.delays[r]
 	return time.Now().Add(n.latency/2 + n.lengths[r] + time.Duration(n.rng.Int64N(int64(spread)+1)))
 }
+
+func (n *Network) longest(r route) time.Duration { return n.latency + n.lengths[r] + n.delays[r] }
 
 // Stack is one process's access to the network.
 type Stack struct {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package rawio
+
+import "time"
+
+func unanswered(uintptr) time.Duration { return Never }

@@ -130,7 +130,9 @@ func (c *Client) Conflicts(ctx context.Context, q *recantpb.ListConflictsRequest
 			return nil, "", err
 		}
 		req := proto.CloneOf(q)
-		req.Cursor, req.Limit = cursor, limit
+		if req.Cursor, req.Limit = cursor, limit; q.Limit == 0 && cursor != q.Cursor && !q.Values { // the first rows come soon, and the rest quickly
+			req.Limit = recantpb.MaxPageRows
+		}
 		page, err := c.ConflictsPage(ctx, req)
 		return page.GetConflicts(), page.GetCursor(), err
 	})

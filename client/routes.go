@@ -75,7 +75,7 @@ func (c *Client) anyNode() *node { return c.nodeInTurn(c.calls.Add(1)) }
 
 // firstNodeFor keeps the pages of a conflict list to one node, which reads ahead for them.
 func (c *Client) firstNodeFor(req any) *node {
-	if list, ok := req.(*recantpb.ListConflictsRequest); ok && list.GetCursor() != "" {
+	if list, ok := req.(*recantpb.ListConflictsRequest); ok && (list.GetCursor() != "" || list.GetLimit() > recantpb.DefaultPageRows) {
 		return c.nodeInTurn(uint32(c.firstAsked))
 	}
 	return c.anyNode()

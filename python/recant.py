@@ -55,7 +55,7 @@ _ROUTES_CALLS, _ROUTES_S, _UNROUTED_S = 20, 5, 30
 # A node refuses a larger request without reading it, and the broken connection would leave the outcome in doubt.
 _MOST_PATH_BYTES, _MOST_BODY_BYTES = 32 << 10, 16 << 20
 _LARGER_BODY_BYTES = {"/v1/write": 64 << 20, "/v1/checkpoints": 56 << 20, "/v1/verify": 56 << 20}
-_PAGE_ROWS = 1000
+_PAGE_ROWS, _MOST_PAGE_ROWS = 1000, 10_000
 _FEED_PATH = "/v1/audit/feed"
 _FEED_WAIT_MS, _MOST_FEED_WAIT_MS = 2000, 10_000
 _NAMED_SAVES = 10
@@ -776,13 +776,13 @@ class Client:
     def conflicts(self, rollback: str, *, state: str | None = None, prefix: str | None = None, values: bool = False) -> Iterator[dict]:
         """Iterate over a rollback's conflicts, in key order. Settle one with a write that has resolves and, as if_version, its current_version."""
         path = f"/v1/rollbacks/{urllib.parse.quote(rollback, safe='')}/conflicts"
-        query = {"state": state, "prefix": prefix, "values": "true" if values else None}
+        query = {"state": state, "prefix": prefix, "values": "true" if values else None, "limit": None if values else _PAGE_ROWS}
         while True:
             page = self.call("GET", path, query=query)
             yield from page["conflicts"]
             if not page.get("cursor"):
                 return
-            query["cursor"] = page["cursor"]
+            query.update(cursor=page["cursor"], limit=None if values else _MOST_PAGE_ROWS)
 
     def partition(self, prefix: str, *, reason: str = "") -> None:
         """Have the keys under a prefix that has never had a record placed by their {braced} part alone. It is safe to repeat."""

@@ -1,8 +1,6 @@
 package apijson
 
 import (
-	"slices"
-
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -183,17 +181,12 @@ func listedConflictForm(c *recantpb.Conflict) any {
 	}{conflictForm(c), valuesOf(c.Before, c.Current, c.Bad, c.Merged, c.NoMerge)}
 }
 
-// conflictsForm has rows with no values encoded as plain structs, which takes a third of the time.
 func conflictsForm(r *recantpb.ListConflictsResponse) any {
-	var rows any = r.Conflicts
-	if !slices.ContainsFunc(r.Conflicts, hasValues) {
-		rows = mapped(r.Conflicts, conflictForm)
-	}
 	return struct {
-		AsOf      version `json:"as_of,omitzero"`
-		Conflicts any     `json:"conflicts"`
-		Cursor    string  `json:"cursor,omitzero"`
-	}{version(r.AsOf), rows, r.Cursor}
+		AsOf      version              `json:"as_of,omitzero"`
+		Conflicts []*recantpb.Conflict `json:"conflicts"`
+		Cursor    string               `json:"cursor,omitzero"`
+	}{version(r.AsOf), r.Conflicts, r.Cursor}
 }
 
 func hasValues(c *recantpb.Conflict) bool {

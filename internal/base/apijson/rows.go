@@ -29,6 +29,8 @@ func EncodeReply(w Buffer, v any) error {
 		return readForm(v).encode(w)
 	case *recantpb.ScanResponse:
 		return scanForm(v).encode(w)
+	case *recantpb.ListConflictsResponse:
+		return encodeRows(w, &recantpb.ListConflictsResponse{AsOf: v.AsOf, Cursor: v.Cursor}, `"conflicts":[`, v.Conflicts, writeConflict)
 	case Results:
 		results := v.Results
 		v.Results = nil
@@ -94,11 +96,36 @@ func writeRecord(w Buffer, r *recantpb.Record) error {
 	return err
 }
 
-// appendRowHead opens an object, with a key, a version, its time and any actor.
-func appendRowHead(text []byte, key string, version, commit uint64, actor string) []byte {
+// EncodeRow writes what Marshal returns, for one row of a list.
+func EncodeRow(w Buffer, row any) error {
+	if c, ok := row.(*recantpb.Conflict); ok {
+		return writeConflict(w, c)
+	}
+	return writeRare(w, row)
+}
+
+func writeConflict(w Buffer, c *recantpb.Conflict) error {
+	if hasValues(c) {
+		return writeRare(w, c)
+	}
+	text := appendMember(appendMember(appendMember(w.AvailableBuffer(), `{"key":`, c.Key), `,"kind":`, Name(c.Kind)), `,"state":`, Name(c.State))
+	if cause := c.Because; cause != nil {
+		text = append(appendKeyAndVersion(append(text, `,"because":`...), cause.Key, cause.Version), `"}`...)
+	}
+	_, err := w.Write(append(text, '}'))
+	return err
+}
+
+// appendKeyAndVersion opens an object, and leaves the version's quotes open too.
+func appendKeyAndVersion(text []byte, key string, version uint64) []byte {
 	var digits [8]byte
 	binary.BigEndian.PutUint64(digits[:], version)
-	text = hex.AppendEncode(append(appendMember(text, `{"key":`, key), `,"version":"`...), digits[:])
+	return hex.AppendEncode(append(appendMember(text, `{"key":`, key), `,"version":"`...), digits[:])
+}
+
+// appendRowHead opens an object, with a key, a version, its time and any actor.
+func appendRowHead(text []byte, key string, version, commit uint64, actor string) []byte {
+	text = appendKeyAndVersion(text, key, version)
 	// This is hlc.TimeLayout. Go writes RFC 3339 four times as fast as any other layout.
 	text = hlc.Timestamp(commit).Time().AppendFormat(append(text, `","time":"`...), time.RFC3339)
 	point := len(text) - len("Z")

@@ -38,7 +38,15 @@ func TestRowsByHandAreThoseOfTheirForms(t *testing.T) {
 	for r := rand.New(rand.NewPCG(1, 2)); len(results) < 100; {
 		results = append(results, apijson.ResultOf(usual.Key, &recantpb.WriteResult{Version: r.Uint64() >> (1 + r.IntN(63))}))
 	}
+	conflicts := []*recantpb.Conflict{
+		{}, {Key: usual.Key, Kind: recantpb.ConflictKind_CONFLICT_KIND_DERIVED, State: recantpb.ConflictState_CONFLICT_STATE_OPEN, Because: &recantpb.Ref{Key: usual.Key, Version: usual.Version}},
+		{Kind: 99, Because: &recantpb.Ref{}}, {Before: usual}, {Current: usual}, {Bad: usual}, {Merged: usual.Value}, {NoMerge: "no"},
+	}
+	if fields := conflicts[0].ProtoReflect().Descriptor().Fields().Len(); fields != 9 {
+		t.Errorf("a conflict has %d fields: add a row with the new one", fields)
+	}
 	for _, reply := range []any{
+		&recantpb.ListConflictsResponse{AsOf: 1, Conflicts: conflicts, Cursor: "next"}, &recantpb.ListConflictsResponse{},
 		&recantpb.ReadResponse{AsOf: 1, Records: records, ReadSet: "set", Gaps: []*recantpb.Gap{{}}},
 		&recantpb.ScanResponse{Records: records, Cursor: "next"}, &recantpb.ScanResponse{},
 		apijson.Results{Results: results}, apijson.Results{},

@@ -7,6 +7,7 @@ package apijson
 
 import (
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -50,9 +51,19 @@ func Name[E Enum](e E) string {
 	if e == 0 {
 		return ""
 	}
+	if name, ok := spelled.Load(e); ok {
+		return name.(string)
+	}
 	prefix := strings.TrimSuffix(E(0).String(), "UNSPECIFIED")
-	return strings.ToLower(strings.TrimPrefix(e.String(), prefix))
+	name := strings.ToLower(strings.TrimPrefix(e.String(), prefix))
+	if e.Descriptor().Values().ByNumber(e.Number()) != nil { // a caller may send any number
+		spelled.Store(e, name)
+	}
+	return name
 }
+
+// spelled has the names that have been worked out. Each would otherwise cost more than the rest of its row.
+var spelled sync.Map
 
 // ParseName is the inverse of Name, but refuses "", which in a filter would select everything.
 func ParseName[E Enum](name string) (E, error) {

@@ -7,7 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/conflict/review"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -31,36 +33,73 @@ func (s *Lists) ListConflicts(ctx context.Context, by records.Author, req *recan
 	if err != nil {
 		return nil, err
 	}
-	l, err := s.OpenTraced(ctx, by.After, req.GetId(), fmt.Appendf(query, "conflicts %d", req.GetAsOf()), req.GetCursor(), hlc.Timestamp(req.GetAsOf()))
-	if err != nil {
-		return nil, err
+	query = fmt.Appendf(query, "conflicts %d", req.GetAsOf())
+	// Only a recovery changes a list as of a moment, and that makes a new layout.
+	name := fmt.Sprintf("%d %q %q %q ", s.rt.Layout().Version, by.Caller(), req.GetId(), query)
+	l, held := s.ahead.Take(name + req.GetCursor())
+	if !held {
+		at, err := s.OpenTraced(ctx, by.After, req.GetId(), query, req.GetCursor(), hlc.Timestamp(req.GetAsOf()))
+		if err != nil {
+			return nil, err
+		}
+		if at.IsEmpty() {
+			return &recantpb.ListConflictsResponse{AsOf: uint64(at.At.AsOf)}, nil
+		}
+		l = &listing{at, fanout.NewMerge(ctx, &indexes{s, proto.CloneOf(at.Scope(filter, by))}, at.At.Key)}
 	}
-	if l.IsEmpty() {
-		return &recantpb.ListConflictsResponse{AsOf: uint64(l.At.AsOf)}, nil
-	}
-	conflicts, next, err := s.pageOf(ctx, l.Scope(filter, by), l.At.Key, fanout.PageRows(req.GetLimit()))
+	limit := fanout.PageRows(req.GetLimit())
+	conflicts, next, err := l.Page(ctx, limit)
 	if err == nil && req.GetValues() {
-		conflicts, next, err = s.withValues(ctx, by, l, conflicts, next)
+		conflicts, next, err = s.withValues(ctx, by, l.Position, conflicts, next)
 	}
 	if err != nil {
+		l.Close()
 		return nil, err
 	}
-	return &recantpb.ListConflictsResponse{AsOf: uint64(l.At.AsOf), Conflicts: conflicts, Cursor: l.CursorAt(next)}, nil
+	resp := &recantpb.ListConflictsResponse{AsOf: uint64(l.At.AsOf), Conflicts: conflicts, Cursor: l.CursorAt(next)}
+	if next == "" || limit < leastRowsAhead || req.GetValues() {
+		l.Close()
+		return resp, nil
+	}
+	if held || req.GetCursor() == "" && limit == recantpb.MaxPageRows { // this caller is likely to want it all
+		l.ReadAhead(limit)
+	}
+	s.ahead.Put(name+resp.GetCursor(), l)
+	return resp, nil
 }
 
-// pageOf merges the groups' conflict indexes.
-func (s *Lists) pageOf(ctx context.Context, scope *pb.Scope, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
-	name, err := scope.MarshalVT()
-	if err != nil {
-		return nil, "", err
+// A list is held for a caller whose pages have leastRowsAhead or more. Its next page then waits for no other node.
+const leastRowsAhead = 1000
+
+// listing is one caller's place in a conflict list.
+type listing struct {
+	*Position
+	*fanout.Merge[*recantpb.Conflict]
+}
+
+// indexes are the groups' conflict indexes, as a fanout.Source.
+type indexes struct {
+	of    *Lists
+	scope *pb.Scope
+}
+
+func (x *indexes) Groups() []cluster.GroupID { return x.of.rt.Layout().AllGroups() }
+
+func (x *indexes) Fetch(ctx context.Context, wants map[cluster.GroupID]fanout.Want) (map[cluster.GroupID]fanout.Stretch, error) {
+	reqs, stretches := map[cluster.GroupID]*pb.QueryRequest{}, map[cluster.GroupID]fanout.Stretch{}
+	for g, want := range wants {
+		reqs[g] = &pb.QueryRequest{Scope: x.scope, From: want.From, Limit: want.Limit}
 	}
-	scope = proto.CloneOf(scope) // a fetch may outlast the call
-	// Only a recovery changes a list as of a moment, and that makes a new layout.
-	return s.ahead.FillPage(ctx, fmt.Sprintf("%d %s", s.rt.Layout().Version, name), from, limit, func(ctx context.Context, from string, limit uint32) ([]*recantpb.Conflict, string, error) {
-		resps, err := s.query.CallEvery(ctx, &pb.QueryRequest{Scope: scope, From: from, Limit: fanout.ShareOf(limit, s.rt.Layout().AllGroups())})
-		conflicts, next := fanout.MergeByKey(resps, (*pb.QueryResponse).GetConflicts)
-		return conflicts, next, err
-	})
+	resps, err := x.of.query.CallAll(ctx, reqs)
+	for g, resp := range resps {
+		stretches[g] = fanout.Stretch{Rows: resp.GetConflicts(), Next: resp.GetNext()}
+	}
+	return stretches, err
+}
+
+func (*indexes) Decode(row []byte) (*recantpb.Conflict, error) {
+	c := &recantpb.Conflict{}
+	return c, strict.Unmarshal(row, c)
 }
 
 func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.QueryRequest) (*pb.QueryResponse, error) {
@@ -71,7 +110,7 @@ func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.Que
 		return nil, err
 	}
 	defer d.Job.Pause()
-	by, listing := review.Facets(req.GetBy()), req.GetLimit() > 0
+	by, lists := review.Facets(req.GetBy()), req.GetLimit() > 0
 	counter := review.NewCounter(by, d.Filter.GetPrefix())
 	resp, began, looked := &pb.QueryResponse{}, time.Now(), false
 	room := fanout.FetchBytes / len(s.rt.Layout().Ranges)
@@ -79,7 +118,7 @@ func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.Que
 		if err != nil {
 			return nil, err
 		}
-		if listing && len(resp.Conflicts) == int(req.GetLimit()) || room < 0 || counter.Full() || looked && time.Since(began) > fanout.CallWork {
+		if lists && len(resp.Conflicts) == int(req.GetLimit()) || room < 0 || counter.Full() || looked && time.Since(began) > fanout.CallWork {
 			resp.Next = h.Key
 			break
 		}
@@ -88,8 +127,9 @@ func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.Que
 		case err != nil:
 			return nil, err
 		case c == nil:
-		case listing:
-			resp.Conflicts, room = append(resp.Conflicts, c), room-c.SizeVT()
+		case lists:
+			row, _ := c.MarshalVT() // no field can fail
+			resp.Conflicts, room = append(resp.Conflicts, row), room-len(row)
 		default:
 			counter.Add(c, profile)
 		}

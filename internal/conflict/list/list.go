@@ -44,7 +44,7 @@ type Lists struct {
 	trace     Trace
 	index     *index.Index
 	linked    *linked.Finder
-	ahead     fanout.ReadAhead[*recantpb.Conflict]
+	ahead     fanout.Shelf[*listing]
 
 	query   *route.Method[*pb.QueryRequest, *pb.QueryResponse]
 	detail  *route.Method[*pb.DetailRequest, *recantpb.ConflictDetail]

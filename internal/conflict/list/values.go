@@ -21,7 +21,6 @@ func (s *Lists) withValues(ctx context.Context, by records.Author, l *Position, 
 	if err := by.Ticket.Reserve(ctx, 0, valuesAtOnce*detailBytes+recantpb.MaxPageBytes); err != nil {
 		return nil, "", err
 	}
-	page = slices.Clone(page) // it may be part of what has been read ahead
 	done, size, began := 0, 0, time.Now()
 	for some := range slices.Chunk(page, valuesAtOnce) {
 		if done > 0 && time.Since(began) > fanout.CallWork {

@@ -326,8 +326,9 @@ func (x *QueryRequest) GetBy() []recantpb.Facet {
 }
 
 type QueryResponse struct {
-	state     protoimpl.MessageState    `protogen:"open.v1"`
-	Conflicts []*recantpb.Conflict      `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a recant.v1.Conflict. They stay encoded while they wait for their page.
+	Conflicts [][]byte                  `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	Buckets   []*recantpb.ConflictGroup `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// The first key not looked at; empty at the end.
 	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
@@ -365,7 +366,7 @@ func (*QueryResponse) Descriptor() ([]byte, []int) {
 	return file_internal_rollback_rollbackpb_resolve_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *QueryResponse) GetConflicts() []*recantpb.Conflict {
+func (x *QueryResponse) GetConflicts() [][]byte {
 	if x != nil {
 		return x.Conflicts
 	}
@@ -1366,9 +1367,9 @@ const file_internal_rollback_rollbackpb_resolve_proto_rawDesc = "" +
 	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12 \n" +
-	"\x02by\x18\x04 \x03(\x0e2\x10.recant.v1.FacetR\x02by\"\x8a\x01\n" +
-	"\rQueryResponse\x121\n" +
-	"\tconflicts\x18\x01 \x03(\v2\x13.recant.v1.ConflictR\tconflicts\x122\n" +
+	"\x02by\x18\x04 \x03(\x0e2\x10.recant.v1.FacetR\x02by\"u\n" +
+	"\rQueryResponse\x12\x1c\n" +
+	"\tconflicts\x18\x01 \x03(\fR\tconflicts\x122\n" +
 	"\abuckets\x18\x02 \x03(\v2\x18.recant.v1.ConflictGroupR\abuckets\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\"\xa6\x02\n" +
 	"\rSettleRequest\x12,\n" +
@@ -1497,14 +1498,13 @@ var file_internal_rollback_rollbackpb_resolve_proto_goTypes = []any{
 	(*Pass)(nil),                    // 27: recant.rollback.Pass
 	(*recantpb.ConflictFilter)(nil), // 28: recant.v1.ConflictFilter
 	(recantpb.Facet)(0),             // 29: recant.v1.Facet
-	(*recantpb.Conflict)(nil),       // 30: recant.v1.Conflict
-	(*recantpb.ConflictGroup)(nil),  // 31: recant.v1.ConflictGroup
-	(recantpb.ResolveAction)(0),     // 32: recant.v1.ResolveAction
-	(*recantpb.Skip)(nil),           // 33: recant.v1.Skip
-	(*recantpb.Ref)(nil),            // 34: recant.v1.Ref
-	(*recantpb.ScanRange)(nil),      // 35: recant.v1.ScanRange
-	(*recantpb.PathStep)(nil),       // 36: recant.v1.PathStep
-	(*recantpb.Sample)(nil),         // 37: recant.v1.Sample
+	(*recantpb.ConflictGroup)(nil),  // 30: recant.v1.ConflictGroup
+	(recantpb.ResolveAction)(0),     // 31: recant.v1.ResolveAction
+	(*recantpb.Skip)(nil),           // 32: recant.v1.Skip
+	(*recantpb.Ref)(nil),            // 33: recant.v1.Ref
+	(*recantpb.ScanRange)(nil),      // 34: recant.v1.ScanRange
+	(*recantpb.PathStep)(nil),       // 35: recant.v1.PathStep
+	(*recantpb.Sample)(nil),         // 36: recant.v1.Sample
 }
 var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
 	22, // 0: recant.rollback.DetailRequest.targets:type_name -> recant.rollback.Targets
@@ -1518,33 +1518,32 @@ var file_internal_rollback_rollbackpb_resolve_proto_depIdxs = []int32{
 	28, // 8: recant.rollback.Scope.filter:type_name -> recant.v1.ConflictFilter
 	2,  // 9: recant.rollback.QueryRequest.scope:type_name -> recant.rollback.Scope
 	29, // 10: recant.rollback.QueryRequest.by:type_name -> recant.v1.Facet
-	30, // 11: recant.rollback.QueryResponse.conflicts:type_name -> recant.v1.Conflict
-	31, // 12: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
-	2,  // 13: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
-	32, // 14: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
-	25, // 15: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
-	19, // 16: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
-	20, // 17: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
-	33, // 18: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
-	33, // 19: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
-	27, // 20: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
-	34, // 21: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
-	27, // 22: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
-	35, // 23: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
-	22, // 24: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
-	34, // 25: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
-	36, // 26: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
-	34, // 27: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
-	35, // 28: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
-	27, // 29: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
-	22, // 30: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
-	37, // 31: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
-	21, // 32: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 11: recant.rollback.QueryResponse.buckets:type_name -> recant.v1.ConflictGroup
+	2,  // 12: recant.rollback.SettleRequest.scope:type_name -> recant.rollback.Scope
+	31, // 13: recant.rollback.SettleRequest.action:type_name -> recant.v1.ResolveAction
+	25, // 14: recant.rollback.SettleRequest.author:type_name -> recant.rollback.Author
+	19, // 15: recant.rollback.Settled.lost_actors:type_name -> recant.rollback.Settled.LostActorsEntry
+	20, // 16: recant.rollback.Settled.lost_fields:type_name -> recant.rollback.Settled.LostFieldsEntry
+	32, // 17: recant.rollback.Skips.keys:type_name -> recant.v1.Skip
+	32, // 18: recant.rollback.SkipsResponse.skipped:type_name -> recant.v1.Skip
+	27, // 19: recant.rollback.TaintRequest.pass:type_name -> recant.rollback.Pass
+	33, // 20: recant.rollback.TaintRequest.refs:type_name -> recant.v1.Ref
+	27, // 21: recant.rollback.ScanTaintRequest.pass:type_name -> recant.rollback.Pass
+	34, // 22: recant.rollback.ScanTaintRequest.scan:type_name -> recant.v1.ScanRange
+	22, // 23: recant.rollback.RetraceRequest.targets:type_name -> recant.rollback.Targets
+	33, // 24: recant.rollback.RetraceRequest.ref:type_name -> recant.v1.Ref
+	35, // 25: recant.rollback.RetraceResponse.step:type_name -> recant.v1.PathStep
+	33, // 26: recant.rollback.RetraceResponse.causes:type_name -> recant.v1.Ref
+	34, // 27: recant.rollback.RetraceResponse.scans:type_name -> recant.v1.ScanRange
+	27, // 28: recant.rollback.SampleRequest.pass:type_name -> recant.rollback.Pass
+	22, // 29: recant.rollback.SampleRequest.targets:type_name -> recant.rollback.Targets
+	36, // 30: recant.rollback.SampleResponse.samples:type_name -> recant.v1.Sample
+	21, // 31: recant.rollback.SampleResponse.fields:type_name -> recant.rollback.SampleResponse.FieldsEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_resolve_proto_init() }

@@ -7,6 +7,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -42,6 +43,8 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 type app struct {
 	stdin  io.Reader
 	stdout *bufio.Writer
+	// row is reused for each row of a list.
+	row    bytes.Buffer
 	stderr io.Writer
 	// Whether each output is a terminal.
 	stdoutTerminal, stderrTerminal bool

@@ -39,7 +39,7 @@ left because its transaction could not be undone whole.`,
 	values := cmd.Flags().Bool("values", false, "add each one's values: before, bad, current and merged")
 	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		l := list[*recantpb.Conflict]{
-			name: "conflicts",
+			name: "conflicts", long: !*values,
 			fetch: func(cursor string, limit uint32) (page[*recantpb.Conflict], error) {
 				req := filter.ListRequest(args[0])
 				req.AsOf, req.Cursor, req.Limit, req.Values = asOf, cursor, limit, *values

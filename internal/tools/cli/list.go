@@ -67,6 +67,8 @@ type list[Row any] struct {
 	cells        func(Row) []string
 	tableColumns []string
 	tableRows    func([]Row) ([][]string, error)
+	// long says that the pages after the first are as large as they can be.
+	long bool
 	// headed says that the output has the CSV's header already.
 	headed bool
 	// done, if set, is given each page's cursor once the page is out. Fetching runs ahead of that, on another goroutine.
@@ -138,14 +140,17 @@ func (l list[Row]) pages(o *listOptions) iter.Seq2[page[Row], error] {
 		err error
 	}
 	next, left := make(chan fetched, 1), cmp.Or(o.limit, math.MaxUint64)
+	pageRows := uint64(listPageRows)
 	fetch := func(cursor string, limit uint64) {
-		p, err := l.fetch(cursor, uint32(min(limit, listPageRows)))
+		p, err := l.fetch(cursor, uint32(min(limit, pageRows)))
 		next <- fetched{p, err}
 	}
 	return func(yield func(page[Row], error) bool) {
 		var fetching sync.WaitGroup
 		defer fetching.Wait() // the caller may go on to use, or close, what l.fetch uses
-		fetch(o.cursor, left)
+		if fetch(o.cursor, left); l.long {
+			pageRows = recantpb.MaxPageRows
+		}
 		for more := true; more; {
 			f := <-next
 			left -= min(left, uint64(len(f.rows)))
@@ -172,16 +177,24 @@ func (l list[Row]) printJSON(a *app, p page[Row], before uint64) error {
 		a.printf("%q:[", l.name)
 	}
 	for i, row := range p.rows {
-		json, err := apijson.Marshal(row)
-		if err != nil {
+		if before > 0 || i > 0 {
+			_ = a.stdout.WriteByte(',') // its error sticks
+		}
+		if err := a.printRow(row, ""); err != nil {
 			return err
 		}
-		if before > 0 || i > 0 {
-			a.printf(",")
-		}
-		a.printRaw(json, "")
 	}
 	return nil
+}
+
+// printRow prints a row as JSON.
+func (a *app) printRow(row any, end string) error {
+	a.row.Reset()
+	err := apijson.EncodeRow(&a.row, row)
+	if err == nil {
+		a.printRaw(a.row.Bytes(), end)
+	}
+	return err
 }
 
 func (l list[Row]) endJSON(a *app, cursor string) {
@@ -201,7 +214,7 @@ func (l list[Row]) endJSON(a *app, cursor string) {
 
 func (l list[Row]) printJSONL(a *app, p page[Row], _ uint64) error {
 	for _, row := range p.rows {
-		if err := a.printJSON(row); err != nil {
+		if err := a.printRow(row, "\n"); err != nil {
 			return err
 		}
 	}

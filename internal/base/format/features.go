@@ -20,8 +20,10 @@ const (
 	RetracedPlans Feature = 5
 	// KeptSearches lets a new driver go on with the search that the groups hold.
 	KeptSearches Feature = 5
-	// PolledSteps lets a driver ask after a group that is at work without waiting for it, or sending its request again.
+	// PolledSteps lets a driver ask after a group that is at work without sending its request again.
 	PolledSteps Feature = 5
+	// HeldNews gives each node a search's news once, for all the groups that it leads or comes to lead.
+	HeldNews Feature = 5
 	// ShortHashes has a search tell the groups of tainted versions by part of their keys' hashes.
 	ShortHashes Feature = 5
 	// StandIns lets a group's new leader go on with a search before it has repeated the last one's work.

@@ -1059,7 +1059,7 @@ type StepRequest struct {
 	// For BEGIN: the reads of the group's keys, or the step that read a shared window.
 	Reads  []*Reads `protobuf:"bytes,14,rep,name=reads,proto3" json:"reads,omitempty"`
 	Shared uint64   `protobuf:"fixed64,15,opt,name=shared,proto3" json:"shared,omitempty"`
-	// For SEARCH: what all of it may cost the group.
+	// For SEARCH: what all of it may cost the group. From format 5, a ROUND says how much more it may.
 	Allowance int64 `protobuf:"varint,16,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// For ROUND: the versions that the last one found tainted.
 	Tainted []byte `protobuf:"bytes,17,opt,name=tainted,proto3" json:"tainted,omitempty"`
@@ -1081,7 +1081,9 @@ type StepRequest struct {
 	Hits []byte `protobuf:"bytes,34,opt,name=hits,proto3" json:"hits,omitempty"`
 	// For ROUND: how many of its last bytes each hash in tainted lacks. Replies then say what they have relied on.
 	HashCut uint32 `protobuf:"varint,37,opt,name=hash_cut,json=hashCut,proto3" json:"hash_cut,omitempty"`
-	// How long to wait for the work before replying that it is pending, if not as long as usual.
+	// For a search's ROUND: the next entries of its log, in place of the fields that those have.
+	News []*News `protobuf:"bytes,39,rep,name=news,proto3" json:"news,omitempty"`
+	// How long to wait for those entries that the node has yet to be given.
 	WaitMicros uint32 `protobuf:"varint,35,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
 	// Asks after a request that was pending. It has only that one's pass, step, turn and at_rest.
 	Poll          bool `protobuf:"varint,36,opt,name=poll,proto3" json:"poll,omitempty"`
@@ -1329,6 +1331,13 @@ func (x *StepRequest) GetHashCut() uint32 {
 	return 0
 }
 
+func (x *StepRequest) GetNews() []*News {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
 func (x *StepRequest) GetWaitMicros() uint32 {
 	if x != nil {
 		return x.WaitMicros
@@ -1341,6 +1350,61 @@ func (x *StepRequest) GetPoll() bool {
 		return x.Poll
 	}
 	return false
+}
+
+// News is an entry of a search's log, from format 5. A large one is given to each node once, and requests then have only its name.
+type News struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The fields of a ROUND that tell of taint, scans and verdicts.
+	Told          *StepRequest `protobuf:"bytes,2,opt,name=told,proto3" json:"told,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *News) Reset() {
+	*x = News{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *News) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*News) ProtoMessage() {}
+
+func (x *News) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use News.ProtoReflect.Descriptor instead.
+func (*News) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *News) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *News) GetTold() *StepRequest {
+	if x != nil {
+		return x.Told
+	}
+	return nil
 }
 
 type StepResponse struct {
@@ -1369,17 +1433,19 @@ type StepResponse struct {
 	Verdicts []*Verdict            `protobuf:"bytes,12,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// These are for a search, from format 5. With more, they did not all fit.
 	// Versions that were read and were taken for tainted ones by part of their hashes, with the whole hashes.
-	Relied        []byte `protobuf:"bytes,25,opt,name=relied,proto3" json:"relied,omitempty"`
-	PlainScans    []byte `protobuf:"bytes,22,opt,name=plain_scans,json=plainScans,proto3" json:"plain_scans,omitempty"`
-	Periods       []byte `protobuf:"bytes,23,opt,name=periods,proto3" json:"periods,omitempty"`
-	More          bool   `protobuf:"varint,24,opt,name=more,proto3" json:"more,omitempty"`
+	Relied     []byte `protobuf:"bytes,25,opt,name=relied,proto3" json:"relied,omitempty"`
+	PlainScans []byte `protobuf:"bytes,22,opt,name=plain_scans,json=plainScans,proto3" json:"plain_scans,omitempty"`
+	Periods    []byte `protobuf:"bytes,23,opt,name=periods,proto3" json:"periods,omitempty"`
+	More       bool   `protobuf:"varint,24,opt,name=more,proto3" json:"more,omitempty"`
+	// The node does not hold some of the request's news, so the group has heard none of it.
+	Lacks         bool `protobuf:"varint,26,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1457,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1470,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StepResponse) GetPending() bool {
@@ -1533,6 +1599,13 @@ func (x *StepResponse) GetMore() bool {
 	return false
 }
 
+func (x *StepResponse) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
+}
+
 // Repair is a write or a transaction that made resolves, and declared scans.
 type Repair struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1546,7 +1619,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1631,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1644,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Repair) GetCommit() uint64 {
@@ -1607,7 +1680,7 @@ type RepairRead struct {
 
 func (x *RepairRead) Reset() {
 	*x = RepairRead{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1692,7 @@ func (x *RepairRead) String() string {
 func (*RepairRead) ProtoMessage() {}
 
 func (x *RepairRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1705,7 @@ func (x *RepairRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRead.ProtoReflect.Descriptor instead.
 func (*RepairRead) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairRead) GetKey() string {
@@ -1666,7 +1739,7 @@ type RepairReads struct {
 
 func (x *RepairReads) Reset() {
 	*x = RepairReads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1751,7 @@ func (x *RepairReads) String() string {
 func (*RepairReads) ProtoMessage() {}
 
 func (x *RepairReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1764,7 @@ func (x *RepairReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReads.ProtoReflect.Descriptor instead.
 func (*RepairReads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairReads) GetRollback() string {
@@ -1720,7 +1793,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1805,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1818,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -1774,7 +1847,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1859,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1872,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -1826,7 +1899,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1911,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1924,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -1870,7 +1943,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1955,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1968,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -1916,7 +1989,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2001,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2014,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -1974,7 +2047,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2059,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2072,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -2062,7 +2135,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2147,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2160,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -2126,7 +2199,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2211,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2224,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -2226,7 +2299,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2311,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2324,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -2296,7 +2369,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2381,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2394,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -2363,7 +2436,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2448,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2461,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -2420,7 +2493,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2505,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2518,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -2491,7 +2564,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2576,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2589,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2558,7 +2631,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2643,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2656,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Undoers) GetId() string {
@@ -2613,7 +2686,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2698,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2711,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2680,7 +2753,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2765,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2778,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2761,7 +2834,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2846,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2859,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -2824,7 +2897,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2909,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2922,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -2892,7 +2965,7 @@ type SharedKey struct {
 
 func (x *SharedKey) Reset() {
 	*x = SharedKey{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2977,7 @@ func (x *SharedKey) String() string {
 func (*SharedKey) ProtoMessage() {}
 
 func (x *SharedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2990,7 @@ func (x *SharedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedKey.ProtoReflect.Descriptor instead.
 func (*SharedKey) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SharedKey) GetKey() string {
@@ -3019,7 +3092,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xbc\b\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xe7\b\n" +
 	"\vStepRequest\x12/\n" +
 	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
 	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
@@ -3054,7 +3127,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\fonly_readers\x18& \x01(\bR\vonlyReaders\x12#\n" +
 	"\rperiods_under\x18! \x03(\tR\fperiodsUnder\x12\x12\n" +
 	"\x04hits\x18\" \x01(\fR\x04hits\x12\x19\n" +
-	"\bhash_cut\x18% \x01(\rR\ahashCut\x12\x1f\n" +
+	"\bhash_cut\x18% \x01(\rR\ahashCut\x12)\n" +
+	"\x04news\x18' \x03(\v2\x15.recant.rollback.NewsR\x04news\x12\x1f\n" +
 	"\vwait_micros\x18# \x01(\rR\n" +
 	"waitMicros\x12\x12\n" +
 	"\x04poll\x18$ \x01(\bR\x04poll\"E\n" +
@@ -3065,7 +3139,10 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x03\x12\t\n" +
 	"\x05ROUND\x10\x04\x12\t\n" +
-	"\x05CLOSE\x10\x05\"\xb6\x04\n" +
+	"\x05CLOSE\x10\x05\"L\n" +
+	"\x04News\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x120\n" +
+	"\x04told\x18\x02 \x01(\v2\x1c.recant.rollback.StepRequestR\x04told\"\xcc\x04\n" +
 	"\fStepResponse\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
@@ -3089,7 +3166,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\vplain_scans\x18\x16 \x01(\fR\n" +
 	"plainScans\x12\x18\n" +
 	"\aperiods\x18\x17 \x01(\fR\aperiods\x12\x12\n" +
-	"\x04more\x18\x18 \x01(\bR\x04more\"`\n" +
+	"\x04more\x18\x18 \x01(\bR\x04more\x12\x14\n" +
+	"\x05lacks\x18\x1a \x01(\bR\x05lacks\"`\n" +
 	"\x06Repair\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12*\n" +
@@ -3209,7 +3287,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
@@ -3225,96 +3303,99 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*OutcomesResponse)(nil),        // 11: recant.rollback.OutcomesResponse
 	(*Stamp)(nil),                   // 12: recant.rollback.Stamp
 	(*StepRequest)(nil),             // 13: recant.rollback.StepRequest
-	(*StepResponse)(nil),            // 14: recant.rollback.StepResponse
-	(*Repair)(nil),                  // 15: recant.rollback.Repair
-	(*RepairRead)(nil),              // 16: recant.rollback.RepairRead
-	(*RepairReads)(nil),             // 17: recant.rollback.RepairReads
-	(*Reads)(nil),                   // 18: recant.rollback.Reads
-	(*Verdict)(nil),                 // 19: recant.rollback.Verdict
-	(*Extent)(nil),                  // 20: recant.rollback.Extent
-	(*Refs)(nil),                    // 21: recant.rollback.Refs
-	(*Range)(nil),                   // 22: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 23: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 24: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 25: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 26: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 27: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 28: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 29: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 30: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 31: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 32: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 33: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 34: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 35: recant.rollback.ConflictResponse
-	(*SharedKey)(nil),               // 36: recant.rollback.SharedKey
-	nil,                             // 37: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 38: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 39: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 40: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 41: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 42: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 43: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 44: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 45: recant.v1.Change
-	(*recantpb.Error)(nil),          // 46: recant.v1.Error
-	(*recantpb.Count)(nil),          // 47: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 48: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 49: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 50: recant.v1.Conflict
+	(*News)(nil),                    // 14: recant.rollback.News
+	(*StepResponse)(nil),            // 15: recant.rollback.StepResponse
+	(*Repair)(nil),                  // 16: recant.rollback.Repair
+	(*RepairRead)(nil),              // 17: recant.rollback.RepairRead
+	(*RepairReads)(nil),             // 18: recant.rollback.RepairReads
+	(*Reads)(nil),                   // 19: recant.rollback.Reads
+	(*Verdict)(nil),                 // 20: recant.rollback.Verdict
+	(*Extent)(nil),                  // 21: recant.rollback.Extent
+	(*Refs)(nil),                    // 22: recant.rollback.Refs
+	(*Range)(nil),                   // 23: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 24: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 25: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 26: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 27: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 28: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 29: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 30: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 31: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 32: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 33: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 34: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 35: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 36: recant.rollback.ConflictResponse
+	(*SharedKey)(nil),               // 37: recant.rollback.SharedKey
+	nil,                             // 38: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 39: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 40: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 41: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 42: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 43: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 44: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 45: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 46: recant.v1.Change
+	(*recantpb.Error)(nil),          // 47: recant.v1.Error
+	(*recantpb.Count)(nil),          // 48: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 49: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 50: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 51: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	40, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	41, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
-	36, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
+	37, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
 	6,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
 	1,  // 4: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 5: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
 	4,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
 	1,  // 7: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
 	1,  // 8: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	41, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	42, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	42, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	43, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
 	0,  // 11: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
 	1,  // 12: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	18, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	43, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	15, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
-	19, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	18, // 18: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	43, // 19: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	15, // 20: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	19, // 21: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	43, // 22: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	16, // 23: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	44, // 24: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	44, // 25: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 26: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	35, // 27: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	45, // 28: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	4,  // 29: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	46, // 30: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	46, // 31: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	44, // 32: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 33: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 34: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	37, // 35: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	38, // 36: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	47, // 37: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 38: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	48, // 39: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	39, // 40: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	49, // 41: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 42: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	50, // 43: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	22, // 44: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 45: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	19, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	44, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	16, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	20, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	14, // 18: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
+	13, // 19: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
+	19, // 20: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	44, // 21: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	16, // 22: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	20, // 23: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	44, // 24: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	17, // 25: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	45, // 26: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	45, // 27: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 28: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	36, // 29: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	46, // 30: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	4,  // 31: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	47, // 32: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	47, // 33: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	45, // 34: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 35: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 36: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	38, // 37: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	39, // 38: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	48, // 39: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 40: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	49, // 41: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	40, // 42: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	50, // 43: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 44: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	51, // 45: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	23, // 46: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 47: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -3328,7 +3409,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,13 +98,13 @@ func (d *Driver) search(ctx context.Context, p *party, save bool) error {
 		// More than a window's worth of work may have been done, however few the events.
 		return save || d.fragile() || p.spent()*p.groups.sharing() > int64(d.patience*min(d.RoundBytes, patienceBytes)/usualEventBytes)
 	})
-	d.noteStep("search", &p.traffic, err, "turns", p.turns, "named", p.log.all.count, "rejoined", p.rejoined, "priced", timeOf(p.spent()), "allowed", timeOf(p.allowance))
+	d.noteStep("search", &p.traffic, err, p.summary()...)
 	_, interrupted := errors.AsType[interruption](err)
 	switch d.groups = p.groups; {
 	case interrupted:
 		d.interrupted = p
 	case errors.Is(err, errTooDear):
-		d.searchCost = 2 * p.allowance
+		d.searchCost = max(2*p.allowance, p.spent())
 	case err != nil:
 		// If searches go on being lost, windows are the way that ends.
 		d.searchCost += p.spent()

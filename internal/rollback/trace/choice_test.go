@@ -79,6 +79,7 @@ func TestWindowsThatCrawlGiveWayToASearch(t *testing.T) {
 	w.saveThrough(t, w.cut)
 	d := w.driver(t)
 	d.Cluster, d.RoundBytes = distant{w}, plenty // so that one window is expected to do
+	d.searchCost = distant{w}.Groups().costOfTurns(2 * turnsPerWindow)
 	if err := d.Advance(t.Context(), burstsEnd, true, func() {}); err != nil || *windows == 0 || *windows > 2*firstLook {
 		t.Errorf("it took %d windows: %v", *windows, err)
 	}

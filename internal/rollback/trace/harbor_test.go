@@ -6,10 +6,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,31 +19,38 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// The real Driver traces Harbor's undo here, against groups that only count and a clock that only adds up. Its choices, requests
-// and bytes are the product's. The seconds are a model, of the trace alone: a call takes -round, plus its bytes at -link, plus its
-// slowest group's work, up to the time after which a group says that it is pending. A version is the number of changes before it.
+// The real Driver traces Harbor's undo here, against groups that only count and a clock that only jumps. Its choices, requests
+// and bytes are the product's. The seconds are a model, of the trace alone. A version is the number of changes before it.
 //
 //	go test ./internal/rollback/trace -run HarborsUndo -v -harbor
 var (
 	harborRuns   = flag.Bool("harbor", false, "model Harbor's undo at every size, and print the times")
-	harborCalm   = flag.Bool("calm", false, "leave out the runs with faults and with a late start")
-	harborRound  = flag.Float64("round", 0.09, "seconds for a call to all groups, as among 200 machines in journal/true-size.md")
-	harborLink   = flag.Float64("link", 500e6, "the driver's bytes a second")
+	harborOnly   = flag.String("case", "", "model only the case that has this name")
 	harborNodes  = flag.Int("nodes", 0, "model only the size that has so many nodes")
+	harborLog    = flag.Bool("steps", false, "print the driver's log")
 	harborHot    = flag.Int("hot", 0, "tainted versions of one busy key")
 	harborSpread = flag.Float64("tainted", 1.56, "tainted versions for each target, as in the drill")
+	harborOwn    = flag.Float64("own", 1.35, "how many of those are of the targets' own keys")
+	harborChain  = flag.Int("chain", 0, "hops of one long chain")
 )
 
-// Change these only by measurement. journal/undo-cliffs.md says where each is from.
+// Change these only by measurement. journal/search-without-barriers.md says where each is from.
 const (
 	harborHistory, harborTargets, harborRate = 1_000_000_000, 3_000_000, 150_000
-	// These are for each tainted version of a search, and each change of a window.
-	unitsPerVersion, secondsPerVersion   = 24, 20e-6
-	secondsPerChange, readBytesPerChange = 1.5e-6, 16
+	// A search's work is for each version that it finds, each that it hears of, each that it closes, and each request.
+	unitsPerVersion, secondsPerVersion                   = 24, 20e-6
+	secondsPerMention, secondsToClose, secondsPerRequest = 0.45e-6, 5e-6, 1e-3
+	secondsPerChange, readBytesPerChange                 = 1.5e-6, 16
+	// Those are medians, and the logarithm of each request's has the deviation workSpread. So with a message's delay.
+	workSpread, delaySeconds, delaySpread = 0.7, 3e-3, 1.1
+	linkBytes                             = 200e6
+	// A leader that begins cold takes so many times as long over its own share, and over the rest.
+	coldShare, coldRest = 10, 3
 	// A window has a READ, a BEGIN, a CLOSE and this many ROUNDs.
 	roundsPerWindow = 2
 	// A group has no leader for electionSeconds after a machine is lost, and replies after callSeconds at most.
@@ -60,8 +68,8 @@ type damage struct {
 
 // newDamage has the targets in 400 of each 512 groups, each of which has two shards. Their readers are anywhere.
 func newDamage(groups int) *damage {
-	const ownKeys, mostReaders = 1.35, 0.8
-	readers, rng := min(1 - ownKeys / *harborSpread, mostReaders), rand.New(rand.NewPCG(1, 2))
+	const mostReaders = 0.8
+	readers, rng := min(1 - *harborOwn / *harborSpread, mostReaders), rand.New(rand.NewPCG(1, 2))
 	d := &damage{shard: []uint16{0}, own: make([][]uint32, 2*groups)}
 	own := int(harborTargets * *harborSpread * (1 - readers))
 	for i := range own + *harborHot {
@@ -71,12 +79,15 @@ func newDamage(groups int) *damage {
 		}
 		d.own[shard], d.shard = append(d.own[shard], uint32(len(d.shard))), append(d.shard, uint16(shard))
 	}
-	for d.reader = []uint32{0}; len(d.reader) < len(d.shard); {
-		reader := uint32(0)
-		if rng.Float64() < readers {
+	d.reader = []uint32{0}
+	for chain, hops := uint32(1), *harborChain; len(d.reader) < len(d.shard); {
+		reader, inChain := uint32(0), hops > 0 && len(d.reader) == int(chain)
+		if inChain || rng.Float64() < readers {
 			reader, d.shard = uint32(len(d.shard)), append(d.shard, uint16(rng.IntN(2*groups)))
 		}
-		d.reader = append(d.reader, reader)
+		if d.reader = append(d.reader, reader); inChain {
+			chain, hops = reader, hops-1
+		}
 	}
 	d.read = make([]uint32, len(d.reader))
 	for number, reader := range d.reader {
@@ -87,35 +98,47 @@ func newDamage(groups int) *damage {
 
 // harborCase is what befalls an undo. The times are seconds.
 type harborCase struct {
-	name                                     string
-	lossEvery, driverLostAt, splitAt, review float64
-	// wholeNode says that a loss is of all the groups that one node leads, and not of one.
-	wholeNode bool
-	// restless has a loss be a handover, which takes no election, and has one group in each call work five times as slowly.
-	restless bool
-	// cold multiplies the work of the searches that new leaders begin.
-	cold float64
+	name                                                string
+	lossEvery, driverLostAt, splitAt, zoneCutAt, review float64
+	// wholeNode says that a loss is of all the groups that one node leads, and not of one. A handover takes no election.
+	wholeNode, handover bool
+	// cold says that new leaders have nothing in their caches.
+	cold bool
 }
 
 type harbor struct {
 	harborCase
 	*damage
 	nodes, hops int
-	groups      []*harborGroup
-	rng         *rand.Rand
+	began       time.Time
+
+	mu     sync.Mutex
+	groups []*harborGroup
+	byID   map[cluster.GroupID]*harborGroup
+	rng    *rand.Rand
 	// finder has, by tainted version, the last search that found it. searches counts those, one for each group and start.
 	finder   []uint32
 	searches uint32
-
-	nextLoss float64
+	entries  map[uint64]*harborEntry
+	// out and in are when the driver's link is next free, and relayed when a relay's is.
+	out, in, relayed float64
+	nextLoss         float64
 	harborTotals
 }
 
 type harborTotals struct {
-	now, bytes     float64
+	seconds, bytes float64
 	windows, calls int
 	// found is all the groups' finds, of which some may be repeats.
 	found int
+}
+
+// harborEntry has, by shard, the readers of so many mentions. The nodes hold it from a time.
+type harborEntry struct {
+	readers  [][]uint32
+	mentions int
+	cut      bool
+	held     float64
 }
 
 type harborGroup struct {
@@ -123,6 +146,8 @@ type harborGroup struct {
 	first, last    int // shards
 	opened, cold   bool
 	through, saved hlc.Timestamp
+	// It has a leader from a time.
+	led float64
 
 	step uint64
 	upTo hlc.Timestamp
@@ -139,28 +164,35 @@ type harborGroup struct {
 	allowance         int64
 }
 
-func (g *harborGroup) lose() {
-	*g = harborGroup{id: g.id, first: g.first, last: g.last, through: g.saved, saved: g.saved, cold: true}
-}
-
 func newHarbor(nodes, groups int, d *damage, c harborCase) *harbor {
-	h := &harbor{harborCase: c, damage: d, nodes: nodes, hops: nodes, rng: rand.New(rand.NewPCG(1, 1)), nextLoss: c.lossEvery, finder: make([]uint32, len(d.shard))}
+	h := &harbor{
+		harborCase: c, damage: d, nodes: nodes, hops: nodes, began: time.Now(), rng: rand.New(rand.NewPCG(1, 1)), nextLoss: c.lossEvery,
+		finder: make([]uint32, len(d.shard)), byID: map[cluster.GroupID]*harborGroup{}, entries: map[uint64]*harborEntry{},
+	}
 	if nodes > 64 {
 		h.hops = 2*int(math.Ceil(math.Sqrt(float64(nodes)))) - 2
 	}
 	for i := range groups {
-		h.groups = append(h.groups, &harborGroup{id: cluster.GroupID(i), first: 2 * i, last: 2*i + 1})
+		g := &harborGroup{id: cluster.GroupID(i), first: 2 * i, last: 2*i + 1}
+		h.groups, h.byID[g.id] = append(h.groups, g), g
 	}
 	return h
 }
 
 func (h *harbor) Groups() Groups {
-	all := Groups{Shards: uint32(len(h.own)), Nodes: h.nodes}
-	all.Hops, all.Turn, all.Format = h.hops, time.Duration(*harborRound*float64(time.Second)), format.Newest
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	all := Groups{Shards: uint32(len(h.own)), Nodes: h.nodes, Hops: h.hops, Turn: h.turn(), Format: format.Newest}
 	for _, g := range h.groups {
 		all.IDs, all.FirstShards = append(all.IDs, g.id), append(all.FirstShards, uint32(g.first))
 	}
 	return all
+}
+
+// turn is the usual delay of the slowest node.
+func (h *harbor) turn() time.Duration {
+	slowest := math.Sqrt2 * math.Erfinv(1-1/float64(h.nodes))
+	return time.Duration(delaySeconds * math.Exp(delaySpread*slowest) * float64(time.Second))
 }
 
 func (*harbor) Start(context.Context) (hlc.Timestamp, error) { return 1, nil }
@@ -168,109 +200,163 @@ func (*harbor) Shared(hlc.Timestamp) *Prepared               { return nil }
 func (*harbor) Unshare(*Prepared)                            {}
 
 func (h *harbor) AboutChanges(_ context.Context, r store.Range) (int64, error) {
-	h.pass(*harborRound)
+	time.Sleep(h.turn())
 	return int64(r.UpTo - r.After), nil
 }
 
-func (h *harbor) pass(seconds float64) {
-	h.now += seconds
-	time.Sleep(time.Duration(seconds * float64(time.Second))) // in a bubble
+func (h *harbor) now() float64 { return time.Since(h.began).Seconds() }
+
+// sleep lets go of the lock until a time.
+func (h *harbor) sleep(ctx context.Context, until float64) {
+	h.mu.Unlock()
+	defer h.mu.Lock()
+	wait.Sleep(ctx, time.Duration(math.Ceil(until*1e3))*time.Millisecond-time.Since(h.began))
+}
+
+// luck returns a factor whose median is 1. It does not depend on the order in which calls of one moment run.
+func (h *harbor) luck(of int, spread float64) float64 {
+	return math.Exp(spread * rand.New(rand.NewPCG(uint64(of), uint64(time.Since(h.began)))).NormFloat64())
 }
 
 var errDriverLost = errors.New("the driver was lost")
 
-// befall returns how the next call fails, if it does.
+// befall makes the faults that are due.
 func (h *harbor) befall() error {
-	switch {
-	case h.driverLostAt > 0 && h.now > h.driverLostAt:
+	switch now := h.now(); {
+	case h.driverLostAt > 0 && now > h.driverLostAt:
 		h.driverLostAt = 0
-		h.lose(true)
+		h.loseEvery(h.nodes)
 		return errDriverLost
-	case h.splitAt > 0 && h.now > h.splitAt:
+	case h.zoneCutAt > 0 && now > h.zoneCutAt:
+		h.zoneCutAt = 0
+		h.loseEvery(3)
+	case h.splitAt > 0 && now > h.splitAt:
 		older, newer := *h.groups[1], *h.groups[1]
+		delete(h.byID, older.id)
 		older.id, older.last, newer.id, newer.first = cluster.GroupID(len(h.groups)), older.first, cluster.GroupID(len(h.groups)+1), newer.last
-		older.lose()
-		newer.lose()
-		h.splitAt, h.groups = 0, slices.Replace(h.groups, 1, 2, &older, &newer)
-		h.pass(electionSeconds)
-		return ErrLost
-	case h.lossEvery > 0 && h.now > h.nextLoss:
-		h.nextLoss = h.now + h.lossEvery
-		h.lose(h.wholeNode)
+		h.lose(&older)
+		h.lose(&newer)
+		h.splitAt, h.groups, h.byID[older.id], h.byID[newer.id] = 0, slices.Replace(h.groups, 1, 2, &older, &newer), &older, &newer
+	case h.lossEvery > 0 && now > h.nextLoss:
+		h.nextLoss = now + h.lossEvery
+		h.loseEvery(map[bool]int{true: h.nodes, false: len(h.groups)}[h.wholeNode])
 	}
 	return nil
 }
 
-func (h *harbor) lose(wholeNode bool) {
-	first := h.rng.IntN(len(h.groups))
-	for i, g := range h.groups {
-		if i == first || wholeNode && i%h.nodes == first%h.nodes {
-			g.lose()
-		}
-	}
-	if !h.restless {
-		h.pass(electionSeconds)
+func (h *harbor) loseEvery(stride int) {
+	for i := h.rng.IntN(stride); i < len(h.groups); i += stride {
+		h.lose(h.groups[i])
 	}
 }
 
-func (h *harbor) Call(_ context.Context, reqs Requests) (Replies, error) {
-	if err := h.befall(); err != nil {
+func (h *harbor) lose(g *harborGroup) {
+	if *g = (harborGroup{id: g.id, first: g.first, last: g.last, through: g.saved, saved: g.saved, cold: h.cold}); !h.handover {
+		g.led = h.now() + electionSeconds
+	}
+}
+
+// transmit returns when some groups' nodes have been sent a message.
+func (h *harbor) transmit(bytes, groups int) float64 {
+	copies := min(groups, h.hops)
+	if h.bytes += float64(bytes * copies); bytes < 1<<10 { // it waits behind no large one
+		return h.now()
+	}
+	h.out = max(h.out, h.now()) + float64(bytes*copies)/linkBytes
+	if min(groups, h.nodes) <= h.hops {
+		return h.out
+	}
+	h.relayed = max(h.relayed, h.out) + float64(bytes*h.hops/2)/linkBytes
+	return h.relayed
+}
+
+func (h *harbor) Give(ctx context.Context, groups []cluster.GroupID, entry *pb.News) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	e := h.readersOf(entry.GetTold())
+	e.held, h.entries[entry.GetName()] = h.transmit(entry.SizeVT(), len(groups)), e
+	h.sleep(ctx, e.held+h.turn().Seconds())
+}
+
+// lacks is true for an instant, as a request may overtake the entry that it names.
+func (h *harbor) lacks(e *pb.News) bool { return e.GetTold() == nil && h.entries[e.GetName()] == nil }
+
+func (h *harbor) Call(ctx context.Context, reqs Requests) (Replies, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, req := range reqs {
+		for slices.ContainsFunc(req.GetNews(), h.lacks) && ctx.Err() == nil {
+			h.sleep(ctx, h.now()+1e-3)
+		}
+	}
+	if err := cmp.Or(ctx.Err(), h.befall()); err != nil {
 		return nil, err
 	}
-	// A node gives the trace one core, or half of one if it is one of hundreds. A call to a few groups does not wait for the slowest host.
-	perCore, round := math.Ceil(float64(len(reqs))/float64(h.nodes)), *harborRound
-	if h.nodes >= 200 {
-		perCore *= 2
-	}
-	if len(reqs) < 8 {
-		round /= 10
-	}
-	copies, bytes := map[*pb.StepRequest]int{}, 0.0
-	for req := range maps.Values(reqs) {
-		if copies[req]++; copies[req] <= h.hops {
-			bytes += float64(req.SizeVT())
+	copies, arrives := map[*pb.StepRequest]int{}, map[*pb.StepRequest]float64{}
+	for id, req := range reqs {
+		if copies[req]++; h.byID[id] == nil {
+			return nil, ErrLost
 		}
 	}
-	h.pass(round + bytes / *harborLink)
-	wait, readers := 0.0, map[*pb.StepRequest][][]uint32{}
-	var slowed *harborGroup
-	if h.restless {
-		slowed = h.groups[h.rng.IntN(len(h.groups))]
+	for req, n := range copies {
+		arrives[req] = h.transmit(req.SizeVT(), n)
 	}
-	for _, g := range h.groups {
-		if req := reqs[g.id]; req != nil {
-			if g.reply == nil || g.step != req.GetStep() || g.turn != req.GetTurn() {
-				reply, work := h.handle(g, req, readers)
-				if g.cold {
-					work *= max(h.cold, 1)
-				}
-				if g == slowed {
-					work *= 5
-				}
-				if !req.GetKeepSearch() {
-					g.ready = h.now
-				}
-				g.step, g.turn, g.reply, g.ready = req.GetStep(), req.GetTurn(), reply, max(g.ready, h.now)+work*perCore
+	end, answered, news := 0.0, map[*harborGroup]float64{}, map[*pb.StepRequest][]*harborEntry{}
+	for id, req := range reqs {
+		g := h.byID[id]
+		at := max(arrives[req], g.led) + delaySeconds*h.luck(-1-int(id)%h.nodes, delaySpread)
+		if g.reply == nil || g.step != req.GetStep() || g.turn != req.GetTurn() {
+			if news[req] == nil {
+				news[req] = h.newsIn(req)
 			}
-			wait = max(wait, min(g.ready-h.now, cmp.Or(float64(req.GetWaitMicros())/1e6, callSeconds)))
+			h.begin(g, req, news[req], at)
 		}
+		answered[g] = min(max(g.ready, at), at+callSeconds)
+		end = max(end, answered[g])
 	}
-	h.pass(wait)
+	h.sleep(ctx, end)
 	replies, back := Replies{}, 0.0
-	for _, g := range h.groups {
-		if reqs[g.id] != nil {
-			if replies[g.id] = g.reply; g.ready > h.now+1e-9 {
-				replies[g.id] = &pb.StepResponse{Pending: true}
-			}
-			back += float64(replies[g.id].SizeVT()) + 2*readBytesPerChange*float64(replies[g.id].GetBytes())/usualEventBytes
+	for g, at := range answered {
+		if replies[g.id] = cmp.Or(g.reply, &pb.StepResponse{Lost: true}); g.ready > at {
+			replies[g.id] = &pb.StepResponse{Pending: true}
 		}
+		back += float64(replies[g.id].SizeVT()) + 2*readBytesPerChange*float64(replies[g.id].GetBytes())/usualEventBytes
 	}
-	h.pass(back / *harborLink)
-	h.calls, h.bytes = h.calls+1, h.bytes+bytes+back
-	return replies, nil
+	if h.calls, h.bytes = h.calls+len(reqs), h.bytes+back; back >= 1<<10 {
+		h.in = max(h.in, h.now()) + back/linkBytes
+		h.sleep(ctx, h.in)
+	}
+	return replies, ctx.Err()
 }
 
-func (h *harbor) handle(g *harborGroup, req *pb.StepRequest, readers map[*pb.StepRequest][][]uint32) (_ *pb.StepResponse, work float64) {
+func (h *harbor) newsIn(req *pb.StepRequest) (run []*harborEntry) {
+	for _, e := range req.GetNews() {
+		if h.entries[e.GetName()] == nil {
+			h.entries[e.GetName()] = h.readersOf(e.GetTold())
+		}
+		run = append(run, h.entries[e.GetName()])
+	}
+	return run
+}
+
+// begin starts a group's work on a request that arrives at a time.
+func (h *harbor) begin(g *harborGroup, req *pb.StepRequest, news []*harborEntry, at float64) {
+	reply, work := h.handle(g, req, news)
+	// The constants are from nodes of four cores with two groups each. One of hundreds has half as many cores.
+	work *= h.luck(int(g.id), workSpread) * max(float64(len(h.groups))/float64(h.nodes)/map[bool]float64{false: 2, true: 1}[h.nodes >= 200], 1)
+	if g.cold {
+		work *= map[bool]float64{true: coldShare, false: coldRest}[req.GetDo() == pb.StepRequest_SEARCH]
+	}
+	for _, e := range news {
+		at = max(at, e.held)
+	}
+	if req.GetKeepSearch() {
+		at = max(at, g.ready)
+	}
+	g.step, g.turn, g.reply, g.ready = req.GetStep(), req.GetTurn(), reply, at+work
+}
+
+func (h *harbor) handle(g *harborGroup, req *pb.StepRequest, news []*harborEntry) (_ *pb.StepResponse, work float64) {
 	reply, leads := &pb.StepResponse{}, g == h.groups[0]
 	switch do, settled := req.GetDo(), hlc.Timestamp(req.GetSettled()); {
 	case req.GetPoll():
@@ -293,9 +379,9 @@ func (h *harbor) handle(g *harborGroup, req *pb.StepRequest, readers map[*pb.Ste
 		g.search, g.upTo = 0, hlc.Timestamp(min(req.GetAfter()+each*groups, req.GetUpTo()))
 		return &pb.StepResponse{Through: uint64(g.upTo), Bytes: each * usualEventBytes}, float64(each) * secondsPerChange
 	case do == pb.StepRequest_CLOSE:
-		g.search, g.through = 0, max(g.through, g.upTo)
+		g.search, g.through, g.found, work = 0, max(g.through, g.upTo), nil, float64(len(g.found))*secondsToClose
 	case do == pb.StepRequest_SEARCH || g.search != 0:
-		return h.search(g, req, readers)
+		return h.search(g, req, news)
 	case req.GetTurn() < 2+roundsPerWindow && leads:
 		return &pb.StepResponse{Tainted: nameAll([]uint32{1})}, 0
 	default:
@@ -310,28 +396,36 @@ func (h *harbor) handle(g *harborGroup, req *pb.StepRequest, readers map[*pb.Ste
 		c.Derived = uint64(float64(c.Targets) * (*harborSpread - 1) / 5)
 	}
 	reply.Checkpoint, reply.Through = c.encode(), uint64(g.saved)
-	return reply, 0
+	return reply, work
 }
 
-// search keeps in readers, by shard, those of each request's news. One that is found again costs as much as the first time.
-func (h *harbor) search(g *harborGroup, req *pb.StepRequest, readers map[*pb.StepRequest][][]uint32) (*pb.StepResponse, float64) {
-	var from [][]uint32
+// search takes as long over a version that it finds again as it did the first time.
+func (h *harbor) search(g *harborGroup, req *pb.StepRequest, news []*harborEntry) (*pb.StepResponse, float64) {
+	var met, relied []uint32
+	work := secondsPerRequest
 	switch upTo := hlc.Timestamp(req.GetUpTo()); {
 	case req.GetDo() != pb.StepRequest_SEARCH:
-		if readers[req] == nil {
-			readers[req] = h.readersOf(req)
+		for _, e := range news {
+			for _, reader := range slices.Concat(e.readers[g.first : g.last+1]...) {
+				if met = append(met, reader); e.cut {
+					relied = append(relied, h.read[reader])
+				}
+			}
+			// A group's index is in proportion to its share of the history.
+			work += float64(e.mentions) * secondsPerMention * min(144/float64(len(h.groups)), 1)
 		}
-		from = readers[req][g.first : g.last+1]
-	case g.kept && g.upTo == upTo:
+	case g.kept && g.upTo == upTo && !req.GetOnlyReaders():
 		g.kept, g.named = false, 0
 	default:
 		h.searches++
-		from, g.search, g.kept, g.upTo, g.allowance, g.found, g.named = h.own[g.first:g.last+1], h.searches, false, upTo, req.GetAllowance(), nil, 0
+		g.search, g.kept, g.upTo, g.found, g.named, g.onlyReaders = h.searches, false, upTo, nil, 0, req.GetOnlyReaders()
+		if !g.onlyReaders {
+			met = slices.Concat(h.own[g.first : g.last+1]...)
+		}
 	}
-	if g.onlyReaders = g.onlyReaders && req.GetDo() != pb.StepRequest_SEARCH || req.GetOnlyReaders(); req.GetOnlyReaders() {
-		from = nil
+	if req.GetAllowance() > 0 {
+		g.allowance = int64(len(g.found))*unitsPerVersion + req.GetAllowance()
 	}
-	met := slices.Concat(from...)
 	for _, number := range met {
 		if h.finder[number] != g.search {
 			h.finder[number], g.found = g.search, append(g.found, number)
@@ -340,30 +434,24 @@ func (h *harbor) search(g *harborGroup, req *pb.StepRequest, readers map[*pb.Ste
 	}
 	some, cost := g.found[g.named:min(len(g.found), g.named+int(max(req.GetMaxTainted(), 1)))], int64(len(g.found))*unitsPerVersion
 	g.named += len(some)
-	reply := &pb.StepResponse{Tainted: nameAll(some), Found: int64(len(g.found)), Cost: cost, TooDear: cost > g.allowance}
-	if req.GetHashCut() > 0 {
-		for i, reader := range met {
-			met[i] = h.read[reader]
-		}
-		reply.Relied = nameAll(met)
-	}
-	return reply, float64(len(met)) * secondsPerVersion
+	return &pb.StepResponse{Tainted: nameAll(some), Relied: nameAll(relied), Found: int64(len(g.found)), Cost: cost, TooDear: cost > g.allowance},
+		work + float64(len(met))*secondsPerVersion
 }
 
-func (d *damage) readersOf(req *pb.StepRequest) [][]uint32 {
+func (d *damage) readersOf(told *pb.StepRequest) *harborEntry {
 	var m mentions
-	_ = m.addCut(req.GetTainted(), req.GetHashCut(), func() {}) // the driver has just encoded them
-	byShard := make([][]uint32, len(d.own))
+	_ = m.addCut(told.GetTainted(), told.GetHashCut(), func() {}) // the driver has just encoded them
+	e := &harborEntry{readers: make([][]uint32, len(d.own)), mentions: m.len(), cut: told.GetHashCut() > 0}
 	for _, version := range m.versions {
 		if reader := d.reader[version/versionGap]; reader != 0 {
-			byShard[d.shard[reader]] = append(byShard[d.shard[reader]], reader)
+			e.readers[d.shard[reader]] = append(e.readers[d.shard[reader]], reader)
 		}
 	}
-	return byShard
+	return e
 }
 
-// versionGap makes a mention take 10 bytes with its whole hash, once the driver has merged them.
-const versionGap = 200
+// versionGap makes a mention take 11 bytes with its whole hash, once the driver has merged them.
+const versionGap = 20_000
 
 func nameAll(numbers []uint32) []byte {
 	var m mentions
@@ -376,20 +464,24 @@ func nameAll(numbers []uint32) []byte {
 
 // trace takes a new driver to a moment, and another if that one is lost.
 func (h *harbor) trace(t *testing.T, upTo hlc.Timestamp) harborTotals {
-	w, before := newWorld(1, 1, 0), h.harborTotals
+	w, began := newWorld(1, 1, 0), time.Now()
 	memory := &Memory{SearchBytes: 1 << 30, WindowBytes: 1 << 30} // a cache of 4 GiB
 	c := DriverConfig{Cluster: h, Pacer: w, Rows: w.rows, RoundBytes: 512 << 20, Memory: memory, AtRest: func() bool { return false }}
-	for {
+	if *harborLog {
+		c.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	for h.harborTotals = (harborTotals{}); ; {
 		d, err := NewDriver(c)
 		if err == nil {
 			err = d.Advance(t.Context(), upTo, true, func() {})
 		}
-		if err == nil {
-			return harborTotals{h.now - before.now, h.bytes - before.bytes, h.windows - before.windows, h.calls - before.calls, h.found - before.found}
+		if h.seconds = time.Since(began).Seconds(); err == nil {
+			return h.harborTotals
 		} else if !errors.Is(err, errDriverLost) {
 			t.Fatal(err)
 		}
-		c.Inherited, c.Wasted = true, time.Duration((h.now-before.now)*float64(time.Second))
+		time.Sleep(electionSeconds * 1000 * time.Millisecond)
+		c.Inherited, c.Wasted = true, time.Since(began)
 	}
 }
 
@@ -397,26 +489,25 @@ func (h *harbor) trace(t *testing.T, upTo hlc.Timestamp) harborTotals {
 func (h *harbor) undo(t *testing.T) (plan, started harborTotals) {
 	plan = h.trace(t, harborHistory)
 	// The real pass adopts the plan's spans, and has the live changes since the cut before it, and the reverts.
-	return plan, h.trace(t, hlc.Timestamp(harborHistory+harborRate*(h.now+h.review)+harborTargets))
+	return plan, h.trace(t, hlc.Timestamp(harborHistory+harborRate*(h.now()+h.review)+harborTargets))
 }
 
 func (x harborTotals) String() string {
-	return fmt.Sprintf("%6.1f s %4d windows %5d calls %5.1f GB", x.now, x.windows, x.calls, x.bytes/1e9)
+	return fmt.Sprintf("%6.1f s %4d windows %6d calls %5.1f GB", x.seconds, x.windows, x.calls, x.bytes/1e9)
 }
 
 var harborCases = []harborCase{
-	{name: "calm"}, {name: "a leader lost each 5 s", lossEvery: 5}, {name: "a node lost each 5 s", lossEvery: 5, wholeNode: true},
-	{name: "driver lost at 3 s", driverLostAt: 3},
-	{name: "a split at 3 s", splitAt: 3}, {name: "started 10 min later", review: 600},
-	{name: "restless, each 2.5 s", lossEvery: 2.5, restless: true},
-	{name: "cold, a node each 6 s", lossEvery: 6, wholeNode: true, restless: true, cold: 10},
+	{name: "calm"}, {name: "leaders lost", lossEvery: 5}, {name: "nodes lost", lossEvery: 5, wholeNode: true},
+	{name: "driver lost", driverLostAt: 3}, {name: "a split", splitAt: 3}, {name: "started late", review: 600},
+	{name: "cold zone", zoneCutAt: 3, cold: true},
+	{name: "cold handovers", lossEvery: 5.5, wholeNode: true, handover: true, cold: true},
 }
 
 func TestHarborsUndo(t *testing.T) {
 	slow.Test(t)
 	sizes := [][2]int{{72, 144}}
 	if *harborRuns {
-		sizes = [][2]int{{30, 60}, {72, 144}, {200, 1024}, {400, 512}, {1000, 1024}}
+		sizes = [][2]int{{30, 60}, {72, 144}, {200, 1024}, {1000, 1024}}
 	}
 	synctest.Test(t, func(t *testing.T) {
 		for _, size := range sizes {
@@ -425,18 +516,18 @@ func TestHarborsUndo(t *testing.T) {
 			}
 			d, calm := newDamage(size[1]), 0.0
 			for _, c := range harborCases {
-				if *harborCalm && calm != 0 {
-					break
+				if *harborOnly != "" && *harborOnly != c.name {
+					continue
 				}
 				plan, started := newHarbor(size[0], size[1], d, c).undo(t)
-				took := plan.now + started.now
+				took := plan.seconds + started.seconds
 				if calm == 0 {
 					calm = took
 				}
-				row := fmt.Sprintf("%4d nodes %4d groups, %-22s %6.1f s | plan: %v | real: %v", size[0], size[1], c.name, took, plan, started)
+				row := fmt.Sprintf("%4d nodes %4d groups, %-14s %6.1f s | plan: %v | real: %v", size[0], size[1], c.name, took, plan, started)
 				if *harborRuns {
 					t.Log(row)
-				} else if all := len(d.shard) - 1; plan.windows > 0 || plan.found < all || plan.found > all+all/4 || calm > 15 || took > 2*calm && !c.restless || took > 120 {
+				} else if all := len(d.shard) - 1; plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 120 {
 					t.Errorf("%s, finding %d of %d versions; calm, it took %.1f s", row, plan.found, all, calm)
 				}
 			}

@@ -1,15 +1,12 @@
 package trace
 
 import (
-	"context"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/bloom"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/radix"
-	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
 
 // mentions name tainted versions, each with the hash of its key. A read is taken for one of them only
@@ -103,23 +100,6 @@ func scatter(version hlc.Timestamp) uint64 {
 	return (mixed ^ mixed>>32) * golden
 }
 
-// soughtIn decodes a round's news once for all the node's groups that get it together.
-func (p *Part) soughtIn(ctx context.Context, req *pb.StepRequest) (*sought, error) {
-	p.Pacer.Pause()
-	s, err, _ := p.Memory.decoding.Do(fmt.Sprint(req.GetStep(), req.GetTurn()), func() (any, error) {
-		return decodeSought(req.GetTainted(), req.GetHashCut(), p.pace(ctx))
-	})
-	return s.(*sought), err
-}
-
-func decodeSought(encoded []byte, cut uint32, pace func()) (*sought, error) {
-	var m mentions
-	if err := m.addCut(encoded, cut, pace); err != nil {
-		return nil, err
-	}
-	return soughtOf(m, cut, pace), nil
-}
-
 // soughtOf takes mentions that are in order.
 func soughtOf(m mentions, cut uint32, pace func()) *sought {
 	s := &sought{m, bloom.New(m.len()), cut}
@@ -131,11 +111,11 @@ func soughtOf(m mentions, cut uint32, pace func()) *sought {
 	return s
 }
 
-// among returns those that are sought.
-func (m *mentions) among(s *sought) *mentions {
+// outside returns those that are not sought.
+func (m *mentions) outside(s *sought) *mentions {
 	some := &mentions{}
 	for i, version := range m.versions {
-		if s.mayHave(version) && s.has(version, m.hashes[i]) {
+		if !s.mayHave(version) || !s.has(version, m.hashes[i]) {
 			some.add(version, m.hashes[i])
 		}
 	}

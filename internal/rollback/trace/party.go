@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -15,12 +13,13 @@ import (
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
-// party is the driver's part in a search. It adds what the groups name to a log (news.go), and each call takes to every group
-// that is free the next piece that it lacks. When all have come to the end with nothing to add, the taint is known, and they close.
+// party is the driver's part in a search. It adds what the groups name to a log (news.go), and each group hears that at its own pace:
+// as soon as it has answered, it is asked about all that it lacks (member.go). None waits for another, so a hop of a chain takes one
+// round trip to the group that it concerns. When all have come to the end with nothing to add, the taint is known, and they close.
 //
 // A group that has lost the search, or the child of one that was split, searches its own share and reads the log, while the others go on.
-// But on a cold node that may take longer than it takes for the next leader to change, and the log would then be long in ending. So after the
-// first loss, a new leader only stands in: it hears what its group has missed, and searches its own share once the log is finished.
+// But on a cold node that may take longer than it takes for the next leader to change, and the log would then be long in ending. So after the first
+// loss, and once all shares are known, a new leader only stands in: it hears what its group has missed, and searches its own share once the log is finished.
 //
 // Invariant: no group closes unless it, and some leader of every other, has heard all the log, and those have between them named exactly
 // the log. The result is therefore that of a search in which nothing was lost.
@@ -30,55 +29,20 @@ type party struct {
 	store.Range
 	log     news
 	members map[cluster.GroupID]*member
-	// lanes has the newest last.
-	lanes []*lane
+	// telling is about how many of those have more to name.
+	telling int
 	// closing says that the log is finished, and save that the groups are then to save.
 	closing, save bool
 
-	allowance int64
-	// wasted is the work of members that are gone. turns counts the calls that had a new request, and asked those requests.
-	wasted, turns, asked int64
-	// calls counts from the last interruption, and failures are the last calls in a row that lost some group.
-	calls, failures int
-	remindedAt      time.Time
-	rejoined        int
-	traffic
+	post post
+	// calling has the groups whose answers are awaited. Each has one call at a time, even if its member has been replaced.
+	calling map[cluster.GroupID]bool
+	// nextEntry is when the log may grow, while any are.
+	nextEntry time.Time
+
+	account
+	story
 }
-
-type member struct {
-	lane *lane
-	at   *stage
-	// reply is nil until it has answered at's request. working says that it has begun to.
-	reply   *pb.StepResponse
-	working bool
-	// full says that it last named as many as it might, and more that it may have more of any kind to tell.
-	full, more bool
-	// rejoined says that it has taken another's place, and so may name what the log has. attempts counts the
-	// leaders that have tried to catch up. It is zero once one has named all that follows from the entries below horizon.
-	rejoined          bool
-	attempts, horizon int
-	named             tally
-	// past is nil until some leader of its group has caught up.
-	past        *past
-	cost, found int64
-}
-
-// past says that a group's leaders have between them named its own share, and all that follows from so many entries. named is all that they have.
-type past struct {
-	named tally
-	heard int
-}
-
-// rests reports whether it has told all that follows from what it has heard.
-func (m *member) rests() bool {
-	return m.do() == pb.StepRequest_CLOSE || m.reply != nil && !m.more && m.do() != pb.StepRequest_OPEN
-}
-
-// A group that has had maxAttempts without catching up has leaders that do not last for its share.
-const maxAttempts = 6
-
-// remindAfter is well within the time for which a request keeps a group's leader from handing it over.
-const remindAfter = 1500 * time.Millisecond
 
 // interruption is a call that failed. The search can go on from there.
 type interruption struct{ error }
@@ -90,248 +54,304 @@ var (
 	errMistaken   = fmt.Errorf("%w: it has taken one key for another", ErrLost)
 )
 
+const (
+	// A log with no room is forgotten as it is heard, so it stays within mostAhead entries of the slowest group.
+	mostAhead = 8
+	// The time between entries is a part in entriesPerWork of the longest work under way, up to longestGap.
+	entriesPerWork, longestGap = 4, 200 * time.Millisecond
+)
+
 func (d *Driver) newParty(r store.Range, allowance int64) *party {
 	p := &party{
-		driver: d, groups: d.groups, Range: r, allowance: allowance, members: map[cluster.GroupID]*member{},
-		log: news{room: d.Memory.SearchBytes, scans: newHearing(d.FewScans), hashCut: d.cutOfHashes()}, traffic: newTraffic(),
+		driver: d, groups: d.groups, Range: r, members: map[cluster.GroupID]*member{},
+		log:     news{room: d.Memory.SearchBytes, byGroup: map[cluster.GroupID][][]byte{}, scans: newHearing(d.FewScans), hashCut: d.cutOfHashes()},
+		account: account{allowance: allowance, repeats: d.least > r.After}, story: newStory(),
 	}
-	l := &lane{id: max(rand.Uint64(), 1)}
-	p.lanes = append(p.lanes, l)
-	p.push(l, p.searching(), 0)
 	for _, g := range p.groups.IDs {
-		p.members[g] = &member{lane: l, at: l.head}
+		p.members[g] = newMember()
+		p.push(p.members[g], p.searching(false))
 	}
 	return p
 }
 
-func (p *party) searching() *pb.StepRequest {
-	// Damage is seldom even, so a group may have twice its share.
-	work := p.allowance * p.groups.sharing()
+func (p *party) searching(onlyReaders bool) *pb.StepRequest {
 	return &pb.StepRequest{
-		Do: pb.StepRequest_SEARCH, After: uint64(p.After), UpTo: uint64(p.UpTo), Allowance: min(2*work/int64(len(p.groups.IDs)), work),
-		Join: p.groups.Format.Has(format.JoinedScans),
+		Do: pb.StepRequest_SEARCH, After: uint64(p.After), UpTo: uint64(p.UpTo), Allowance: p.share(),
+		Join: p.groups.Format.Has(format.JoinedScans), OnlyReaders: onlyReaders,
 	}
 }
 
 func (p *party) mostMentions() int { return mentionsIn(p.driver.roundBytes) }
 
-func (p *party) roomFor(groups int) int {
-	return p.groups.roomFor(p.driver.roundBytes, groups, p.log.hashCut)
-}
+// flooded reports whether the groups are to keep what they find for now.
+func (p *party) flooded() bool { return p.log.waiting() > p.mostMentions() }
 
-// fewApart is how many groups may need a copy of their own, beside those that the driver sends anyway.
-func (p *party) fewApart() int { return max(p.groups.sends()/2, 1) }
-
-// spent returns what the search has cost so far.
-func (p *party) spent() int64 {
-	work := p.wasted + p.asked*costOfCall
-	for _, m := range p.members {
-		work += m.cost
-	}
-	return p.groups.costOfSearch(work, p.log.all.count, p.log.all.count*int64(mentionBytes-p.log.hashCut)+p.log.hits, p.turns) + p.log.scans.join.cost
-}
-
-func (p *party) named() (all tally) {
-	for _, m := range p.members {
-		all.add(m.named)
-	}
-	return all
-}
+// room returns how many mentions an entry may have.
+func (p *party) room() int { return p.groups.roomFor(p.driver.roundBytes, p.log.hashCut) }
 
 // run returns the groups' reports, once all have closed. After an interruption it can be called again.
 // mustSave is asked once the taint is known.
 func (p *party) run(ctx context.Context, mustSave func() bool) (Replies, error) {
-	p.log.pace = paceOf(ctx, p.driver.Pacer)
-	for p.calls = 0; ; p.calls++ {
+	p.log.pace, p.post, p.calling = paceOf(ctx, p.driver.Pacer), p.driver.newPost(ctx, p.driver.Cluster), map[cluster.GroupID]bool{}
+	defer p.hangUp()
+	for _, e := range p.log.entries[p.log.forgotten:] {
+		p.give(e)
+	}
+	for {
 		if err := p.plan(mustSave); err != nil {
 			return nil, err
 		}
-		reqs, busy := p.requests()
-		if !busy {
-			reports := Replies{}
-			for g, m := range p.members {
-				reports[g] = m.reply
-			}
+		reports := p.reports()
+		until := p.ask(reports != nil)
+		if reports != nil && len(p.calling) == 0 {
 			return reports, nil
 		}
-		p.driver.Pacer.Pause()
-		replies, err := p.driver.Cluster.Call(ctx, reqs)
-		switch p.count(p.groups, reqs, replies); {
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case err != nil:
-			err = p.recover(err)
-		default:
-			p.failures, err = 0, p.hear(replies)
+		if (p.log.waiting() > 0 || p.log.scans.hasNews()) && p.nextEntry.After(time.Now()) && p.nextEntry.Before(until) {
+			until = p.nextEntry
 		}
-		if err != nil {
+		p.driver.Pacer.Pause()
+		answers := p.post.receive(until)
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
+		if err := p.hear(answers); err != nil {
+			return nil, err
+		}
+		p.noteProgress()
 	}
 }
 
-// plan gives each lane that is ready for one its next request.
+func (p *party) hangUp() {
+	for _, e := range p.log.entries[p.log.forgotten:] {
+		if !isClosed(e.given) {
+			e.given = nil
+		}
+	}
+	p.driver.Pacer.Pause()
+	p.post.close()
+}
+
+// give sends a large entry to the nodes, unless they have it.
+func (p *party) give(e *logged) {
+	if e.given == nil && e.bytes > p.driver.smallEntry && p.groups.Format.Has(format.HeldNews) {
+		e.given, p.sent = p.post.give(p.groups.IDs, e.News), p.sent+e.bytes*p.groups.sends()
+	}
+}
+
+// reports returns nil until every group has closed.
+func (p *party) reports() Replies {
+	if !p.closing {
+		return nil
+	}
+	reports := Replies{}
+	for g, m := range p.members {
+		if reports[g] = m.reply; !m.closed() {
+			return nil
+		}
+	}
+	return reports
+}
+
+// plan adds to the log, and gives each member that is ready for one its next request.
 func (p *party) plan(mustSave func() bool) error {
 	named, atRest := p.survey()
 	if standIns := p.standIns(); atRest && p.log.waiting() == 0 && len(standIns) > 0 {
+		p.finished(false)
 		if err := p.begin(standIns, false); err != nil {
 			return err
 		}
 		named, atRest = p.survey()
 	}
-	if atRest && p.log.waiting() == 0 && (p.closing || !p.log.grow(p.roomFor(len(p.members)), true)) {
+	heard := len(p.log.entries)
+	for _, m := range p.members {
+		if m.reply != nil {
+			m.from = m.heard
+		}
+		heard = min(heard, m.from)
+	}
+	p.log.forget(heard)
+	switch ahead := len(p.log.entries) - heard; {
+	case atRest && p.log.waiting() == 0 && (p.closing || !p.grow(true)):
 		if err := p.close(named, mustSave); err != nil {
 			return err
 		}
+	case (len(p.calling) == 0 || !p.nextEntry.After(time.Now())) && (p.log.room >= 0 || ahead < mostAhead):
+		p.grow(false)
 	}
-	sent := len(p.log.entries)
-	for _, l := range p.lanes {
-		// Each that is left behind will need its own copy of every request, so a lane waits for all but a few.
-		ready := l.behind <= min(p.fewApart(), l.size/2) && l.head.req.GetDo() != pb.StepRequest_CLOSE
-		if ready && (l.head.heard < len(p.log.entries) || p.log.grow(p.roomFor(len(p.members)), false) || l.more > 0) {
-			if over := p.spent() > p.allowance; over && p.closing {
-				return ErrLost
-			} else if over {
-				return errTooDear
-			}
-			req, heard := p.log.round(l.head.heard, p.roomFor(l.size))
-			p.push(l, req, heard)
+	if !p.closing && p.costsTooMuch() {
+		return errTooDear
+	}
+	for _, g := range p.groups.IDs {
+		switch m := p.members[g]; {
+		case m.reply == nil || p.calling[g] || m.do() == pb.StepRequest_CLOSE:
+		case m.do() == pb.StepRequest_OPEN:
+			p.push(m, p.searching(m.standsIn))
+		case m.heard < len(p.log.entries) || m.more && !p.flooded():
+			p.pushRound(m)
 		}
-		sent = min(sent, l.head.heard)
 	}
-	p.log.forget(sent)
 	return nil
 }
 
-// survey counts each lane's members. It reports whether some leader of every group has come to the end of the log, and what those have named.
+// grow adds an entry to the log, if there is anything to tell. Each costs every group a call and a pass over its index. So the next
+// waits for about as long as this one takes to send, and longer while some group is at long work, before whose end the search cannot end.
+func (p *party) grow(atRest bool) bool {
+	if !p.log.grow(p.room(), atRest) {
+		return false
+	}
+	e := p.log.entries[len(p.log.entries)-1]
+	p.give(e)
+	now, longest := time.Now(), time.Duration(0)
+	for _, m := range p.members {
+		if m.reply == nil {
+			longest = max(longest, now.Sub(m.pushedAt))
+		}
+	}
+	p.nextEntry = now.Add(max(p.groups.timeToTell(e.bytes), min(longest/entriesPerWork, longestGap)))
+	return true
+}
+
+// survey reports whether some leader of every group has come to the end of the log, and what those have named.
 // A group's new leader so holds up no other's close, however often leaders change.
 func (p *party) survey() (named tally, atRest bool) {
-	for _, l := range p.lanes {
-		l.size, l.behind, l.more, l.resting = 0, 0, 0, 0
-	}
-	atRest = true
+	atRest, p.telling = true, 0
 	for _, m := range p.members {
-		l := m.lane
-		if l.size++; m.reply == nil || m.at != l.head {
-			l.behind++
-		} else if m.more {
-			l.more++
+		if m.more || m.do() == pb.StepRequest_SEARCH && m.reply == nil {
+			p.telling++
 		}
-		switch end := len(p.log.entries); {
-		case !l.standsIn && m.rests() && m.at.heard == end && (m.at == l.head || p.closing):
-			l.resting++
+		switch {
+		case p.isAtEnd(m):
 			named.add(m.named)
-		case m.past != nil && m.past.heard == end:
+		case m.past != nil && m.past.heard == len(p.log.entries):
 			named.add(m.past.named)
 		default:
 			atRest = false
 		}
 	}
-	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool { return l.size == 0 })
 	return named, atRest
+}
+
+// isAtEnd reports whether a member has all of its group's taint, as far as the log goes.
+func (p *party) isAtEnd(m *member) bool {
+	return !m.standsIn && m.rests() && m.heard == len(p.log.entries)
 }
 
 func (p *party) standIns() (groups []cluster.GroupID) {
 	for _, g := range p.groups.IDs {
-		if p.members[g].lane.standsIn {
+		if p.members[g].standsIn {
 			groups = append(groups, g)
 		}
 	}
 	return groups
 }
 
-// close is for when the log is finished. It has each lane close that has come to its end.
+// close is for when the log is finished. It has each member close that has come to its end.
 func (p *party) close(named tally, mustSave func() bool) error {
-	for _, l := range p.lanes {
-		if l.resting < l.size || l.head.req.GetDo() == pb.StepRequest_CLOSE {
-			continue
+	var ready []*member
+	behind := false
+	for _, m := range p.members {
+		if !p.isAtEnd(m) {
+			behind = true
+		} else if m.do() != pb.StepRequest_CLOSE {
+			ready = append(ready, m)
 		}
-		if !p.log.isSound() {
-			p.driver.hashCut = 0
-			return errMistaken
-		}
-		if named != p.log.all {
-			// Where a search was kept, the past may lack some of what a group's earlier leaders named. Its present one will tell.
-			if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.resting < l.size }) {
-				return nil
-			}
-			return errOtherTaint
-		}
-		if !p.closing {
-			p.closing, p.save = true, mustSave()
-		}
-		p.push(l, &pb.StepRequest{Do: pb.StepRequest_CLOSE, Save: p.save}, l.head.heard)
+	}
+	switch {
+	case len(ready) == 0:
+		return nil
+	case !p.log.isSound():
+		p.driver.hashCut = 0
+		return errMistaken
+	case named != p.log.all && behind:
+		return nil // where a search was kept, the past may lack some of what a group's earlier leaders named. Its present one will tell
+	case named != p.log.all:
+		return errOtherTaint
+	case !p.closing:
+		p.closing, p.save = true, mustSave()
+		p.finished(true)
+	}
+	for _, m := range ready {
+		p.push(m, &pb.StepRequest{Do: pb.StepRequest_CLOSE, Save: p.save})
 	}
 	return nil
 }
 
-// hear takes one call's replies.
-func (p *party) hear(replies Replies) error {
+// hear takes the answers that have come.
+func (p *party) hear(answers []answer) error {
 	var lost []cluster.GroupID
-	told := map[*member]*mentions{}
-	var found int64
-	for _, g := range p.groups.IDs {
-		m, reply := p.members[g], replies[g]
-		m.cost, m.found = max(m.cost, reply.GetCost()), max(m.found, reply.GetFound())
-		switch found += m.found; {
-		case reply.GetLost():
-			lost = append(lost, g)
-		case reply.GetTooDear():
+	var failed []answer
+	for _, a := range answers {
+		delete(p.calling, a.group)
+		m := p.members[a.group]
+		if m == nil || m.step != a.req.GetStep() || m.req.GetTurn() != a.req.GetTurn() {
+			continue
+		}
+		if p.answered(a, m); a.err != nil {
+			failed = append(failed, a)
+			continue
+		}
+		m.cost, m.found, m.failures = max(m.cost, a.reply.GetCost()), max(m.found, a.reply.GetFound()), 0
+		switch {
+		case a.reply.GetLost():
+			lost = append(lost, a.group)
+		case a.reply.GetTooDear():
 			return errTooDear
-		case reply == nil || m.reply != nil:
-		case reply.GetPending():
+		case m.reply != nil:
+		case a.reply.GetPending():
 			m.working = true
 		default:
-			var named mentions
-			if err := errors.Join(named.addEncoded(reply.GetTainted(), p.log.pace), p.log.relied.addEncoded(reply.GetRelied(), p.log.pace),
-				p.log.scans.hear(reply, p.log.pace)); err != nil {
+			if err := p.take(a.group, m, a.reply); err != nil {
 				return err
 			}
-			m.reply = &pb.StepResponse{Checkpoint: reply.GetCheckpoint(), Through: reply.GetThrough()}
-			m.working, m.full = false, named.len() >= int(m.at.req.GetMaxTainted())
-			m.more = m.full || reply.GetMore()
-			told[m] = &named
 		}
 	}
-	p.driver.found.Store(found)
-	p.enter(told)
+	p.driver.found.Store(p.found())
 	if p.log.scans.join.match(p.log.pace); p.log.scans.join.bytes > p.driver.Memory.SearchBytes {
 		return errTooDear
 	}
 	if p.closing && (p.log.waiting() > 0 || p.log.scans.hasNews()) {
 		return errOtherTaint
 	}
-	return p.rejoin(lost)
+	if err := p.rejoin(lost); err != nil || len(failed) == 0 {
+		return err
+	}
+	return p.recover(failed)
 }
 
-// enter adds to the log what some groups have just named, apart from what it has.
-func (p *party) enter(told map[*member]*mentions) {
-	orphans := p.named() != p.log.all // some mentions were named only by members that are gone
-	var perhapsKnown mentions
-	for m, named := range told {
-		if m.rejoined && orphans {
-			perhapsKnown.addAll(named)
+// take adds to the log what a group has just named, apart from what it has.
+func (p *party) take(g cluster.GroupID, m *member, reply *pb.StepResponse) error {
+	named := &mentions{}
+	if err := errors.Join(named.addEncoded(reply.GetTainted(), p.log.pace), p.log.relied.addEncoded(reply.GetRelied(), p.log.pace),
+		p.log.scans.hear(reply, p.log.pace)); err != nil {
+		return err
+	}
+	m.reply = &pb.StepResponse{Checkpoint: reply.GetCheckpoint(), Through: reply.GetThrough()}
+	m.working, m.more = false, named.len() >= int(m.req.GetMaxTainted()) || reply.GetMore()
+	if reply.GetLacks() {
+		if m.heard = m.from; m.req.GetWaitMicros() == 0 {
+			m.lacksBelow, p.lacked = len(p.log.entries), p.lacked+1
 		}
 	}
-	fresh := soughtOf(*p.log.without(&perhapsKnown), 0, p.log.pace)
-	for m, named := range told {
-		if !m.lane.standsIn {
-			m.named.add(named.tally())
-		}
-		if m.rejoined && orphans {
-			named = named.among(fresh)
-		}
-		if p.log.add(named); m.past != nil {
-			m.past.named.add(named.tally())
-		}
-		if !m.rests() || m.at.heard < m.horizon {
-			continue
-		}
-		if m.past = cmp.Or(m.past, &past{named: m.named}); !p.closing {
-			m.attempts = 0
-		}
-		if m.past.heard = m.at.heard; m.named.count > m.past.named.count {
-			m.past.named = m.named
-		}
+	if !m.standsIn {
+		m.named.add(named.tally())
 	}
+	if m.rejoined && named.len() > 0 {
+		if m.known == nil {
+			m.known = p.log.namedBy(g)
+		}
+		named = named.outside(m.known)
+	}
+	if p.log.add(g, *named); m.past != nil {
+		m.past.named.add(named.tally())
+	}
+	if !m.rests() || m.heard < m.horizon {
+		return nil
+	}
+	if m.past = cmp.Or(m.past, &past{named: m.named}); !p.closing {
+		m.attempts = 0
+	}
+	if m.past.heard = m.heard; m.named.count > m.past.named.count {
+		m.past.named = m.named
+	}
+	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
@@ -272,27 +271,6 @@ func TestALogWithNoRoomStillEndsTheSearch(t *testing.T) {
 			t.Errorf("%v, after %v", err, e)
 		}
 		checkChain(t, w, false)
-	}
-}
-
-func TestNoCallWaitsForAGroupThatIsCatchingUp(t *testing.T) {
-	w, _ := searchedChain(format.Newest, false, func(*group, *pb.StepRequest) {})
-	hurried := map[pb.StepRequest_Do]bool{}
-	for i := range hlc.Timestamp(300) { // news for many calls
-		w.add(&entry{Change: change.Change{Key: fmt.Sprint("bad/", i), Version: chainEnd - 1000 + i}, kind: Target})
-	}
-	w.roundBytes, w.intercept = 30*bytesPerMention, func(g *group, req *pb.StepRequest) {
-		if g.id == 1 && w.calls == 4 {
-			g.lose()
-		}
-		if req.GetWaitMicros() > 0 {
-			if hurried[req.GetDo()] = true; g.id != 1 {
-				t.Fatalf("group %d is not waited for", g.id)
-			}
-		}
-	}
-	if w.saveThrough(t, chainEnd); !hurried[pb.StepRequest_SEARCH] || !hurried[pb.StepRequest_ROUND] {
-		t.Errorf("only these were not waited for: %v", hurried)
 	}
 }
 

@@ -1,6 +1,10 @@
 package trace
 
-import "time"
+import (
+	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/format"
+)
 
 // A search and windows are compared by the time that they take. The unit is what one core takes for a change in a window.
 // The prices are fitted in journal/search-for-taint.md and journal/undo-cliffs.md, and a wrong one costs only time.
@@ -10,6 +14,8 @@ const (
 	// These are a group's work in a search. costOfBlock is for reading change records at random, or as much work in an index.
 	// costOfEvent is for keeping an event, and looking up its key's head.
 	costOfBlock, costOfEvent, costOfCall = 10, 6, 150
+	// costOfAsking is the driver's work for a call.
+	costOfAsking = 100
 	// Every node decodes every tainted version, and so many cost 1. So do so many bytes that the driver sends, at 500 MB a second.
 	decodedPerCost, bytesPerCost = 4, 200
 
@@ -24,14 +30,28 @@ func (g Groups) sharing() int64 { return int64(max(min(g.Nodes, len(g.IDs)), 1))
 
 func (g Groups) costOfTurns(turns int64) int64 { return turns * int64(g.Turn/unitOfCost) }
 
+// copies returns how many of a search's news leave the driver.
+func (g Groups) copies() int64 {
+	if !g.Format.Has(format.HeldNews) {
+		return int64(len(g.IDs))
+	}
+	return int64(g.sends())
+}
+
+// timeToTell is about how long the driver takes to tell every group of an entry.
+func (g Groups) timeToTell(bytes int) time.Duration {
+	return time.Duration(int64(len(g.IDs))*costOfAsking+int64(bytes)*g.copies()/bytesPerCost) * unitOfCost
+}
+
 // costOfSearch takes all the groups' work together, how many versions they name, and the bytes that tell a node of those.
 func (g Groups) costOfSearch(work, mentioned, bytes, turns int64) int64 {
-	return work/g.sharing() + mentioned/decodedPerCost + bytes*int64(g.sends())/bytesPerCost + g.costOfTurns(turns)
+	whole := min(turns, turnsPerSearch) // the others wait for no slow group
+	return work/g.sharing() + mentioned/decodedPerCost + bytes*g.copies()/bytesPerCost + g.costOfTurns(whole) + (turns-whole)*int64(min(g.Turn, g.timeToTell(0))/unitOfCost)
 }
 
 // leastCostOfSearch is for one that will find so many changes.
 func (g Groups) leastCostOfSearch(damage int64, roundBytes int, hashCut uint32) int64 {
-	turns := turnsPerSearch + damage/int64(g.roomFor(roundBytes, len(g.IDs), hashCut))
+	turns := turnsPerSearch + damage/int64(g.roomFor(roundBytes, hashCut))
 	return g.costOfSearch(damage*(costOfBlock+costOfEvent)+turns*int64(len(g.IDs))*costOfCall, damage, damage*int64(mentionBytes-hashCut), turns)
 }
 

@@ -3,8 +3,8 @@ package trace
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
@@ -12,32 +12,43 @@ import (
 
 // This file brings groups into a search that is under way (party.go).
 
-// recover is for a call that failed. It takes on the children of any groups that have been split.
-func (p *party) recover(failure error) error {
-	for _, m := range p.members { // its work may be what failed, and is then begun again
-		m.working = false
+// A group that has had maxAttempts without catching up has leaders that do not last for its share.
+const maxAttempts = 6
+
+// recover is for calls that failed. It takes on the children of any groups that have been split.
+func (p *party) recover(failed []answer) error {
+	for _, a := range failed { // its work may be what failed, and is then begun again
+		p.members[a.group].working = false
 	}
-	now := p.driver.Cluster.Groups()
-	if slices.Equal(now.IDs, p.groups.IDs) {
-		if !errors.Is(failure, ErrLost) {
-			return interruption{failure}
-		}
-		if p.failures++; p.failures > maxAttempts {
-			return failure
-		}
-		return nil // the next call shows which group it was
+	if now := p.driver.Cluster.Groups(); !slices.Equal(now.IDs, p.groups.IDs) {
+		return p.regroup(now)
 	}
+	for _, a := range failed {
+		m := p.members[a.group]
+		if !errors.Is(a.err, ErrLost) {
+			return interruption{a.err}
+		}
+		if m.failures++; m.failures > maxAttempts {
+			return a.err
+		}
+	}
+	return nil
+}
+
+func (p *party) regroup(now Groups) error {
 	current := map[cluster.GroupID]bool{}
 	var children []cluster.GroupID
-	for _, g := range now.IDs {
+	for i, g := range now.IDs {
 		if current[g] = true; p.members[g] == nil {
-			children = append(children, g)
+			next := sort.Search(len(p.groups.IDs), func(j int) bool { return p.groups.FirstShards[j] > now.FirstShards[i] })
+			children, p.log.byGroup[g] = append(children, g), slices.Clone(p.log.byGroup[p.groups.IDs[next-1]])
 		}
 	}
 	for g, m := range p.members {
 		if !current[g] {
 			p.wasted += m.cost
 			delete(p.members, g)
+			delete(p.log.byGroup, g)
 		}
 	}
 	p.groups = now
@@ -46,8 +57,11 @@ func (p *party) recover(failure error) error {
 
 // rejoin is for groups that do not have the search. It returns ErrLost if that ends it.
 func (p *party) rejoin(groups []cluster.GroupID) error {
-	// A group judges scans by all of its taint.
-	mayStandIn := p.rejoined > 0 && !p.closing && p.log.scans.isEmpty() && p.groups.Format.Has(format.StandIns)
+	if len(groups) == 0 {
+		return nil
+	}
+	// A group judges scans by all of its taint. And while any has yet to search its share, the log is far from its end.
+	mayStandIn := p.rejoined > 0 && !p.closing && p.log.scans.isEmpty() && p.groups.Format.Has(format.StandIns) && len(p.shares) >= len(p.members)
 	var standIns, others []cluster.GroupID
 	for _, g := range groups {
 		if last := p.members[g]; mayStandIn && last != nil && last.past != nil {
@@ -60,33 +74,22 @@ func (p *party) rejoin(groups []cluster.GroupID) error {
 	return cmp.Or(p.begin(standIns, true), p.begin(others, false))
 }
 
-// begin has some groups start afresh, in a new lane.
+// begin has some groups start afresh.
 func (p *party) begin(groups []cluster.GroupID, standsIn bool) error {
-	if len(groups) == 0 {
-		return nil
-	}
-	if p.log.room < 0 {
-		return ErrLost
-	}
-	l, req, heard := &lane{id: max(rand.Uint64(), 1), standsIn: standsIn}, p.searching(), 0
-	if req.OnlyReaders = standsIn; standsIn {
-		heard = len(p.log.entries)
-		for _, g := range groups {
-			heard = min(heard, p.members[g].past.heard)
-		}
-	}
-	p.push(l, p.driver.opening(false), 0)
-	first := l.head
-	p.push(l, req, heard)
-	p.lanes = append(p.lanes, l)
 	for _, g := range groups {
-		m := &member{lane: l, at: first, rejoined: true, attempts: 1, horizon: len(p.log.entries)}
+		m := newMember()
+		m.standsIn, m.rejoined, m.attempts, m.horizon = standsIn, true, 1, len(p.log.entries)
 		if last := p.members[g]; last != nil {
 			m.attempts, m.past, m.found, p.wasted = last.attempts+1, last.past, last.found, p.wasted+last.cost
 		}
-		if p.members[g] = m; m.attempts > maxAttempts {
+		if p.log.room < 0 || m.attempts > maxAttempts {
 			return ErrLost
 		}
+		if standsIn {
+			m.heard = m.past.heard
+		}
+		p.members[g] = m
+		p.push(m, p.driver.opening(false))
 	}
 	return nil
 }

@@ -16,12 +16,14 @@ type Memory struct {
 	// BacklogBytes is for the spans that wait to be saved. Past it, each part saves its own as soon as it can.
 	BacklogBytes int64
 	// SearchBytes is for the events that searches have found, and one that needs more gives up. What they leave takes passes' own events in windows.
+	// Half as much again is for the news that the node is given.
 	SearchBytes int64
 	// WindowBytes is for the windows, in whichever groups, of the traces that the node drives. As it runs out they get smaller.
 	WindowBytes int64
 
 	keys, backlogs    atomic.Int64
 	searches, windows held
+	given             shelf
 	sharing           *semaphore.Weighted
 	decoding          singleflight.Group
 	makeSharing       sync.Once

@@ -3,6 +3,7 @@ package trace
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/bloom"
@@ -117,28 +118,37 @@ func (s *step) first(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse
 
 // round takes the other groups' news.
 func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
-	if _, searching := s.finder.(*search); req.GetHashCut() > 0 && !searching {
-		return nil, errMalformed
+	search, searching := s.finder.(*search)
+	if searching && req.GetAllowance() > 0 {
+		search.allowance = search.spent + req.GetAllowance()
 	}
-	if len(req.GetTainted()) > 0 {
-		of, err := s.part.soughtIn(ctx, req)
-		if err != nil {
-			return nil, err
+	told, of, err := s.part.newsIn(ctx, req)
+	switch {
+	case errors.Is(err, errNotHeld):
+		resp, err := s.news(ctx, req)
+		if err == nil {
+			resp.Lacks = true
 		}
+		return resp, err
+	case err != nil:
+		return nil, err
+	case of.cut > 0 && !searching:
+		return nil, errMalformed
+	case of.len() > 0:
 		if err := s.finder.findReaders(ctx, of); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.hearOfScans(ctx, req); err != nil {
+	if err := s.hearOfScans(ctx, told); err != nil {
 		return nil, err
 	}
-	if search, ok := s.finder.(*search); ok {
-		if err := search.hearOfJoin(ctx, req); err != nil {
+	if searching {
+		if err := search.hearOfJoin(ctx, told); err != nil {
 			return nil, err
 		}
 	}
 	resp, err := s.news(ctx, req)
-	if err == nil && req.GetJudge() {
+	if err == nil && told.GetJudge() {
 		resp.Verdicts, err = s.judgeScans(ctx, shareOf(req))
 	}
 	return resp, err

@@ -153,11 +153,12 @@ func (w *world) versionAt(key string, asOf hlc.Timestamp) hlc.Timestamp {
 func (w *world) driver(t testing.TB) *Driver {
 	t.Helper()
 	c := DriverConfig{Cluster: w, Pacer: w, Rows: w.rows, RoundBytes: w.roundBytes, Adopt: w.plan != nil, Memory: w.memory, FewScans: w.fewScans, Log: w.log, AtRest: func() bool { return w.atRest }}
+	c.newPost = newWaves
 	d, err := NewDriver(c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.hashCut = cmp.Or(w.hashCut, d.hashCut)
+	d.hashCut, d.smallEntry = cmp.Or(w.hashCut, d.hashCut), 20
 	return d
 }
 
@@ -242,6 +243,13 @@ func (w *world) Groups() Groups {
 func (w *world) Start(context.Context) (hlc.Timestamp, error) { return 1, w.fault() }
 
 func (w *world) AboutChanges(context.Context, store.Range) (int64, error) { return w.length, w.fault() }
+
+// Give misses some entries, if the world has faults.
+func (w *world) Give(_ context.Context, _ []cluster.GroupID, entry *pb.News) {
+	if w.loseOneIn+w.failOneIn == 0 || w.rng.IntN(8) > 0 {
+		w.memory.Hold(entry)
+	}
+}
 
 func (w *world) Shared(hlc.Timestamp) *Prepared { return nil }
 

@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -80,7 +79,7 @@ func (s *Tracer) handleStep(ctx context.Context, r *replica.Replica, req *pb.Ste
 	if t == nil {
 		return &pb.StepResponse{Lost: true}, nil
 	}
-	brief, cancel := context.WithTimeout(ctx, min(cmp.Or(time.Duration(req.GetWaitMicros())*time.Microsecond, fanout.CallWork), fanout.CallWork))
+	brief, cancel := context.WithTimeout(ctx, fanout.CallWork)
 	defer cancel()
 	select {
 	case <-t.done:

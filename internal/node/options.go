@@ -79,6 +79,8 @@ type Options struct {
 	SearchAllowance int64
 	// FewScans is how many declared scans a search has every group judge, where the driver judges more. Zero is the default.
 	FewScans int
+	// SmallNews is the most bytes of a search's news that go to each group, where more go to each node. Zero is the default.
+	SmallNews int
 }
 
 func (o Options) withDefaults() Options {

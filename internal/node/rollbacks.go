@@ -51,7 +51,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	linker := link.New(rt, b, terms, rollbacks, history, o.Store.CacheBytes)
 	decider := decide.New(rt, b, terms, rollbacks, recs.Transactions())
 	indexes := index.New(rt, host, recs, rollbacks, terms, o.ConflictMarkBytes)
-	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, log, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance, FewScans: o.FewScans})
+	traces := tracer.New(rt, b, terms, sys, rollbacks, history, indexes, log, tracer.Limits{CacheBytes: o.Store.CacheBytes, LeastAllowance: o.SearchAllowance, FewScans: o.FewScans, SmallNews: o.SmallNews})
 	finder := linked.New(rt, b, indexes, history)
 	lists := list.New(rt, b, recs, rollbacks, traces, indexes, finder)
 	planner := plan.New(rt, b, terms, recs, rollbacks, lists)

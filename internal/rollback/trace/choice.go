@@ -61,11 +61,11 @@ func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*pa
 	// A search begins at the targets every time, so it will cost no less than the last one, or than the damage known.
 	damage := int64(d.seen.Targets + d.seen.AfterCut + d.seen.Derived)
 	expected := d.groups.leastCostOfSearch(damage, d.roundBytes, d.cutOfHashes())
-	least := max(d.searchCost, expected)
+	least := max(d.searchCost, d.lastSearch.Load(), expected)
 	// One that gives up has then added half to the cost. But it gets twice what the damage known would take, if that is less than windows.
 	allowance, held := max(windows/2, d.LeastAllowance), d.held
-	if damage > 0 && expected+expected/2 < windows {
-		allowance = max(allowance, 2*expected)
+	if known := max(d.lastSearch.Load(), expected); damage > 0 && known+known/2 < windows {
+		allowance = max(allowance, 2*known)
 	}
 	d.held = 0
 	d.note(0, "a trace chose its way", "way", map[bool]string{true: "search", false: "windows"}[allowance > least],
@@ -110,6 +110,7 @@ func (d *Driver) search(ctx context.Context, p *party, save bool) error {
 		d.searchCost += p.spent()
 	default:
 		d.searchCost = p.spent()
+		d.lastSearch.Store(d.searchCost)
 		return d.closed(ctx, reports, p.save)
 	}
 	return err

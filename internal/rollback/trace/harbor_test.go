@@ -111,6 +111,7 @@ type harbor struct {
 	*damage
 	nodes, hops int
 	began       time.Time
+	driver      *Driver
 
 	mu     sync.Mutex
 	groups []*harborGroup
@@ -473,6 +474,8 @@ func (h *harbor) trace(t *testing.T, upTo hlc.Timestamp) harborTotals {
 	for h.harborTotals = (harborTotals{}); ; {
 		d, err := NewDriver(c)
 		if err == nil {
+			d.LearnFrom(cmp.Or(h.driver, d))
+			h.driver = d
 			err = d.Advance(t.Context(), upTo, true, func() {})
 		}
 		if h.seconds = time.Since(began).Seconds(); err == nil {

@@ -133,7 +133,7 @@ func (p *party) hangUp() {
 
 // give sends a large entry to the nodes, unless they have it.
 func (p *party) give(e *logged) {
-	if e.given == nil && e.bytes > p.driver.smallEntry && p.groups.Format.Has(format.HeldNews) {
+	if e.given == nil && e.bytes > cmp.Or(p.driver.SmallNews, smallEntry) && p.groups.Format.Has(format.HeldNews) {
 		e.given, p.sent = p.post.give(p.groups.IDs, e.News), p.sent+e.bytes*p.groups.sends()
 	}
 }

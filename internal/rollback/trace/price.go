@@ -16,11 +16,11 @@ const (
 	costOfBlock, costOfEvent, costOfCall = 10, 6, 150
 	// costOfAsking is the driver's work for a call.
 	costOfAsking = 100
-	// Every node decodes every tainted version, and so many cost 1. So do so many bytes that the driver sends, at 500 MB a second.
-	decodedPerCost, bytesPerCost = 4, 200
+	// Every node decodes every tainted version, and so many cost 1. So do so many bytes that the driver sends, at 200 MB a second.
+	decodedPerCost, bytesPerCost = 4, 80
 
 	// A window's declared reads go into the driver and out again. They take usualReadBytes a change, and forwardedPerCost changes' cost 1.
-	usualReadBytes, forwardedPerCost = 16, 6
+	usualReadBytes, forwardedPerCost = 16, 2
 	// These are the fewest turns that are usual.
 	turnsPerSearch, turnsPerWindow = 3, 5
 )

@@ -158,7 +158,7 @@ func (w *world) driver(t testing.TB) *Driver {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.hashCut, d.smallEntry = cmp.Or(w.hashCut, d.hashCut), 20
+	d.hashCut, d.SmallNews = cmp.Or(w.hashCut, d.hashCut), 20
 	return d
 }
 

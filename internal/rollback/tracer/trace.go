@@ -32,7 +32,7 @@ type Trace struct {
 	lead   *term.Term
 	groups *groups
 	woken  chan struct{}
-	// driver is only for run, apart from its Found.
+	// driver is only for run, apart from its Found and what another learns from it.
 	driver *trace.Driver
 	// underWay counts the callers of UnderWay.
 	underWay atomic.Int32
@@ -72,7 +72,7 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 	}
 	c := trace.DriverConfig{
 		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
-		Log: s.log, FewScans: s.fewScans, LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
+		Log: s.log, FewScans: s.fewScans, SmallNews: s.smallNews, LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
 	}
 	if !p.GetDry() && rec.State != record.Complete && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
 		old, err := table.HasOldTrace(lead.Replica, &pb.Pass{Id: p.GetId(), Dry: true})

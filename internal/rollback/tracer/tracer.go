@@ -42,9 +42,9 @@ type Index interface {
 type Limits struct {
 	// CacheBytes sizes what traces may hold: a quarter as much for each of the bounds in trace.Memory, and for the watched keys.
 	CacheBytes int64
-	// These are trace.DriverConfig's. Zero FewScans is the default.
-	LeastAllowance int64
-	FewScans       int
+	// These are trace.DriverConfig's. Zero is each one's default.
+	LeastAllowance      int64
+	FewScans, SmallNews int
 }
 
 const (
@@ -80,15 +80,15 @@ type Tracer struct {
 	taint       *route.Method[*pb.TaintRequest, *pb.TaintResponse]
 	scanTaint   *route.Method[*pb.ScanTaintRequest, *pb.ScanTaintResponse]
 
-	leastAllowance int64
-	fewScans       int
-	roundBytes     int
-	memory         trace.Memory
-	traces         term.Local[traces]
-	parts          term.Local[parts]
-	watchers       term.Local[watcher]
-	watchRoom      atomic.Int64
-	recent         recent
+	leastAllowance      int64
+	fewScans, smallNews int
+	roundBytes          int
+	memory              trace.Memory
+	traces              term.Local[traces]
+	parts               term.Local[parts]
+	watchers            term.Local[watcher]
+	watchRoom           atomic.Int64
+	recent              recent
 	// turn is how long a call to every group has lately taken.
 	turn atomic.Int64
 }
@@ -108,7 +108,7 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	bytes := max(limits.CacheBytes/4, leastBytes)
 	s.roundBytes = int(min(max(bytes/2, leastBytes), mostRoundBytes))
 	s.memory = trace.Memory{Keys: bytes / trace.BytesPerKey, BacklogBytes: bytes, SearchBytes: bytes, WindowBytes: 2 * int64(s.roundBytes)}
-	s.fewScans = cmp.Or(limits.FewScans, fewScans)
+	s.fewScans, s.smallNews = cmp.Or(limits.FewScans, fewScans), limits.SmallNews
 	s.watchRoom.Store(bytes)
 	s.recent.turn, s.recent.followers = make(chan struct{}, 1), map[*Follower]bool{}
 	s.traces = term.NewLocal(terms, func(lead *term.Term) *traces {
@@ -173,6 +173,9 @@ func (s *Tracer) TraceOf(lead *term.Term, p *pb.Pass) (*Trace, error) {
 	t, err := newTrace(s, lead, p, rec)
 	if err != nil {
 		return nil, err
+	}
+	if plan := all.byRows[table.TraceRows(&pb.Pass{Id: p.GetId(), Dry: true})]; plan != nil {
+		t.driver.LearnFrom(plan.driver)
 	}
 	if !lead.Go(t.run) {
 		return nil, replica.ErrNotLeader

@@ -75,7 +75,12 @@ func (g *Group) collectKits(versions []hlc.Timestamp, into *kitBatch) error {
 		}
 	}
 	g.findEarlier(lacking, into.bases)
-	return g.buildKits(append(lacking, partial...), limit, func(version hlc.Timestamp, encoded []byte) error {
+	changes := make([]hlc.Timestamp, len(lacking))
+	for i, c := range lacking {
+		changes[i] = c.version
+	}
+	g.columns[metaColumn].Prefetch(changes)
+	return buildKits(g, append(lacking, partial...), limit, func(version hlc.Timestamp, encoded []byte) error {
 		into.put(version, encoded)
 		return nil
 	})

@@ -128,15 +128,15 @@ func (r *reader) open(version hlc.Timestamp) bool {
 	if !g.covers(version) {
 		return false
 	}
-	hash := g.seeds().hashVersion(version)
-	if cached, ok := g.store.kits.get(into(b.encoded[:0]), hash, version, 0, 0); ok {
+	seeds := g.seeds()
+	if cached, ok := g.store.kits.get(into(b.encoded[:0]), seeds.hashVersion(version), version, 0, 0); ok {
 		if b.encoded = cached.Value; !outdated(g, version, b.encoded) {
 			return b.decode(version)
 		}
 		b.clear()
 	}
 	g.readKits([]hlc.Timestamp{version}, func(_ hlc.Timestamp, encoded []byte) {
-		g.store.kits.put(hash, Record{Version: version, Value: encoded}, 0)
+		g.store.kits.putRecord(seeds, version, encoded)
 		b.encoded = append(b.encoded[:0], encoded...)
 		b.decode(version)
 	})

@@ -2,7 +2,6 @@ package store
 
 import (
 	"runtime"
-	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
@@ -13,7 +12,7 @@ const leastLoanBytes = 1 << 10
 // Loans are cached values that a reader holds where they lie, so that they go to its socket with no copy between.
 // They hold up nobody, however long they last. The zero value has none.
 type Loans struct {
-	// PackIn, if it is set, is for the values that are not cached. Those may then come as Record.Packed.
+	// PackIn, if it is set, is for the values that nobody has needed whole. Those may then come as Record.Packed.
 	PackIn  Room
 	cache   *valueCache
 	entries []*valueEntry
@@ -34,7 +33,7 @@ func (b Batch) Borrow(loans *Loans, keep Keep, i int) (Record, error) {
 	b.fetchEntries(i)
 	b.fetchValueUnder(i+1, leastLoanBytes)
 	if version, trusted, known := b.head(i); known {
-		if record, e, ok := values.borrow(keep, b.hashes[i], version, trusted); ok {
+		if record, e, ok := values.borrow(keep, loans.PackIn, b.hashes[i], version, trusted); ok {
 			if e != nil {
 				if loans.entries == nil {
 					loans.cache, loans.entries = values, make([]*valueEntry, 0, len(b.keys)-i)
@@ -47,15 +46,18 @@ func (b Batch) Borrow(loans *Loans, keep Keep, i int) (Record, error) {
 	return readRecord(b.group, keep, loans.PackIn, b.keys[i], hlc.Max)
 }
 
-// borrow is get, but lends a long value, and then returns its entry too.
-func (c *valueCache) borrow(keep Keep, hash keyHash, version hlc.Timestamp, trusted writerID) (record Record, lent *valueEntry, ok bool) {
-	record, ok = c.take(hash, version, trusted, fullLives, func(e *valueEntry, value []byte) []byte {
-		if len(value) < leastLoanBytes {
-			return keep(value)
+// borrow is get, but lends a long value, and then returns its entry too. With packIn, a value may come packed.
+func (c *valueCache) borrow(keep Keep, packIn Room, hash keyHash, version hlc.Timestamp, trusted writerID) (record Record, lent *valueEntry, ok bool) {
+	record, ok = c.take(hash, version, trusted, fullLives, packIn != nil, func(e *valueEntry, value []byte) []byte {
+		switch {
+		case len(value) >= leastLoanBytes:
+			e.lend()
+			lent = e
+			return value
+		case e.content == packedValue:
+			return append(packIn(len(value)), value...)
 		}
-		atomic.AddUint32(&e.lent, 1)
-		lent = e
-		return value
+		return keep(value)
 	})
 	return record, lent, ok
 }

@@ -26,7 +26,7 @@ func TestLoansStayWholeAndHoldUpNoOtherValue(t *testing.T) {
 			t.Fatalf("version %d was not cached", version+1)
 		}
 		i = d.IntN(1 + d.IntN(len(hashes)))
-		got, entry, ok := cache.borrow(bytes.Clone, hashes[i], records[i].Version, 0)
+		got, entry, ok := cache.borrow(bytes.Clone, nil, hashes[i], records[i].Version, 0)
 		if ok && !bytes.Equal(got.Value, records[i].Value) {
 			t.Fatalf("version %d has another value", got.Version)
 		}

@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 
+	"github.com/minio/minlz"
+
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/column"
@@ -86,16 +88,29 @@ func (r *reader) pack(room Room, block []byte) (packed.Value, error) {
 	return value, nil
 }
 
-// packsWell reports whether the value that has just been built, of that size, is at least a quarter shorter packed. So pack does not return nil.
-func (r *reader) packsWell(size int) bool {
-	if r.chain[len(r.chain)-1].copyVersion() == 0 {
-		return false
+// packedRecordOf is recordOf for a key's newest version, if its value is at least a quarter shorter packed. Otherwise it has no Packed.
+func (r *reader) packedRecordOf(room Room, version hlc.Timestamp) (_ Record, err error) {
+	r.open(version)
+	if err := r.loadChain(version); err != nil {
+		return Record{}, err
+	}
+	whole := r.chain[len(r.chain)-1].copyVersion()
+	if whole == 0 {
+		return Record{}, nil
+	}
+	if r.compressed, err = r.fetch(r.compressed[:0], copyColumn, whole, version); err != nil {
+		return Record{}, err
 	}
 	stored := len(r.compressed)
+	size, _ := minlz.DecodedLen(r.compressed) // building the value tells of any damage
 	for i := range r.chain {
-		stored += len(r.chain[i].payload)
+		stored, size = stored+len(r.chain[i].payload), size+delta.Delta(r.chain[i].payload).Growth()
 	}
-	return stored <= size-size/4
+	if stored > size-size/4 {
+		return Record{}, nil
+	}
+	value, err := r.pack(room, r.compressed)
+	return Record{Version: version, Commit: r.chain[0].commit, Actor: string(r.chain[0].actor), Packed: value}, err
 }
 
 // Value is Group.Value.

@@ -74,7 +74,7 @@ func (p *Past) Gather(versions []hlc.Timestamp, befores bool) int {
 	seeds := g.seeds()
 	g.columns[copyColumn].Gather(copies, func(version hlc.Timestamp, record []byte) {
 		if !b.keep(copyColumn, version, record) {
-			g.store.copies.put(seeds.hashVersion(version), Record{Version: version, Value: record}, 0)
+			g.store.copies.putRecord(seeds, version, record)
 		}
 	})
 	return len(b.bytes)

@@ -76,7 +76,7 @@ func (g *Group) RecordIn(keep Keep, key string, asOf hlc.Timestamp) (Record, err
 	return readRecord(g, keep, nil, key, asOf)
 }
 
-// readRecord is RecordIn. With packIn, a value that it has had to build comes packed, if that is much shorter.
+// readRecord is RecordIn. With packIn, a value that is not cached comes packed, if that is much shorter. Only a read of the present may have one.
 func readRecord(g *Group, keep Keep, packIn Room, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
@@ -89,14 +89,20 @@ func readRecord(g *Group, keep Keep, packIn Room, key string, asOf hlc.Timestamp
 	if record, ok := g.store.values.get(keep, hash, version, trusted, fullLives); ok {
 		return record, nil
 	}
+	if packIn != nil {
+		record, err := r.packedRecordOf(packIn, version)
+		if record.Packed != nil {
+			g.store.values.putPacked(hash, record, trusted)
+		}
+		if record.Packed != nil || err != nil {
+			return record, g.notice(dangling(err))
+		}
+	}
 	record, err := r.recordOf(version, next)
 	if record.Value != nil && asOf == hlc.Max { // a scan would only flush the cache
 		g.store.values.put(hash, record, trusted)
 	}
-	if record.Value != nil && packIn != nil && r.packsWell(len(record.Value)) {
-		record.Value = nil
-		record.Packed, err = r.pack(packIn, r.compressed)
-	} else if record.Value != nil {
+	if record.Value != nil {
 		record.Value = keep(record.Value)
 	}
 	return record, g.notice(err)

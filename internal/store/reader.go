@@ -35,7 +35,7 @@ type reader struct {
 
 	revisionBytes []byte
 	value, spare  []byte
-	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one. compressed is what it was decoded from.
+	// whole is the copy that was decoded last, for version wholeOf. A key's versions often share one.
 	whole, compressed []byte
 	wholeOf           hlc.Timestamp
 }

@@ -31,7 +31,7 @@ const (
 // out again, for another value. Zero marks a value that was read from applied history.
 type writerID uint64
 
-// valueCache holds the newest values of recently used keys, whole. Building one from history takes
+// valueCache holds the newest values of recently used keys, whole or packed. Building one from history takes
 // several block reads and a decompression.
 //
 // Each ring is written in order, and the oldest entries are overwritten, but for those that have been
@@ -61,10 +61,10 @@ type valueEntry struct {
 	writer                                writerID
 	room, actorBytes, valueAt, valueBytes uint32
 	// lent counts those who read the entry with no lock. It is neither changed nor moved meanwhile.
-	lent        uint32
-	tipBytes    uint16
-	tipSuffices bool
-	lives       uint8 // the laps of the ring that it has left after this one
+	lent     uint32
+	tipBytes uint16
+	content  content
+	lives    uint8 // the laps of the ring that it has left after this one
 }
 
 // valueLabel is what an entry says about its value.
@@ -72,14 +72,31 @@ type valueLabel struct {
 	version, commit hlc.Timestamp
 	writer          writerID
 	actor, tip      []byte
-	tipSuffices     bool
+	content         content
+}
+
+// content says what an entry holds.
+type content uint8
+
+const (
+	wholeValue content = iota
+	// valueAndTip has all that the key's next write needs.
+	valueAndTip
+	// packedValue is a packed.Value.
+	packedValue
+	// storedRecord is a kit or a copy.
+	storedRecord
+)
+
+func labelOf(record Record, c content) *valueLabel {
+	return &valueLabel{version: record.Version, commit: record.Commit, actor: unsafe.Slice(unsafe.StringData(record.Actor), len(record.Actor)), content: c}
 }
 
 func (l *valueLabel) size() int { return len(l.actor) + len(l.tip) }
 
 // label writes all of an entry but its value, and returns the place for that.
 func (e *valueEntry) label(body []byte, l *valueLabel, valueAt, valueBytes int) []byte {
-	e.version, e.commit, e.writer, e.tipSuffices = l.version, l.commit, l.writer, l.tipSuffices
+	e.version, e.commit, e.writer, e.content = l.version, l.commit, l.writer, l.content
 	e.actorBytes, e.tipBytes, e.valueAt, e.valueBytes = uint32(len(l.actor)), uint16(len(l.tip)), uint32(valueAt), uint32(valueBytes)
 	copy(body[copy(body, l.actor):], l.tip)
 	return e.value(body)
@@ -93,6 +110,9 @@ func (e *valueEntry) centre(l *valueLabel, valueBytes int) int {
 }
 
 func (e *valueEntry) isLent() bool { return atomic.LoadUint32(&e.lent) != 0 }
+
+// lend needs the ring's lock.
+func (e *valueEntry) lend() { atomic.AddUint32(&e.lent, 1) }
 
 func (e *valueEntry) giveBack() { atomic.AddUint32(&e.lent, ^uint32(0)) }
 
@@ -183,38 +203,38 @@ func (c *valueCache) check(hash keyHash, version hlc.Timestamp, trusted writerID
 	defer r.mu.Unlock()
 	_, e, _ := r.find(hash)
 	value = e.holds(version, trusted)
-	return value, value && e.tipSuffices
+	return value, value && e.content == valueAndTip
 }
 
 // get returns a version of a key, with what keep makes of the value. Any lives are added to twice what the entry has.
 func (c *valueCache) get(keep Keep, hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8) (Record, bool) {
-	return c.take(hash, version, trusted, lives, func(_ *valueEntry, value []byte) []byte { return keep(value) })
+	return c.take(hash, version, trusted, lives, false, func(_ *valueEntry, value []byte) []byte { return keep(value) })
 }
 
-func (c *valueCache) take(hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8, keep func(*valueEntry, []byte) []byte) (Record, bool) {
-	r := c.ringOf(hash)
-	r.mu.Lock()
+func (c *valueCache) take(hash keyHash, version hlc.Timestamp, trusted writerID, lives uint8, takesPacked bool, keep func(*valueEntry, []byte) []byte) (Record, bool) {
+	r, e, body := c.lock(hash, version, trusted, takesPacked)
 	defer r.mu.Unlock()
-	_, e, body := r.find(hash)
-	if !e.holds(version, trusted) {
+	if e == nil {
 		return Record{}, false
 	}
 	if lives > 0 && e.lives < mostLives {
 		e.lives = min(2*e.lives+lives, mostLives)
 	}
-	return Record{Version: version, Commit: e.commit, Actor: string(body[:e.actorBytes]), Value: keep(e, e.value(body))}, true
+	record := Record{Version: version, Commit: e.commit, Actor: string(body[:e.actorBytes]), Value: keep(e, e.value(body))}
+	if e.content == packedValue {
+		record.Value, record.Packed = nil, record.Value
+	}
+	return record, true
 }
 
 // lend shows a version's tip and value where they lie, if they are cached. However long look takes, it holds up nobody.
 func (c *valueCache) lend(hash keyHash, version hlc.Timestamp, trusted writerID, look func(tip, value []byte)) bool {
-	r := c.ringOf(hash)
-	r.mu.Lock()
-	_, e, body := r.find(hash)
-	if !e.holds(version, trusted) {
+	r, e, body := c.lock(hash, version, trusted, false)
+	if e == nil {
 		r.mu.Unlock()
 		return false
 	}
-	atomic.AddUint32(&e.lent, 1)
+	e.lend()
 	r.mu.Unlock()
 	look(body[e.actorBytes:][:e.tipBytes], e.value(body))
 	e.giveBack()
@@ -229,7 +249,7 @@ func (c *valueCache) edit(hash keyHash, version hlc.Timestamp, label *valueLabel
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, e, body := r.find(hash)
-	if !e.holds(version, label.writer) || e.isLent() {
+	if !e.holds(version, label.writer) || e.isLent() || e.content == packedValue {
 		return false
 	}
 	base, result := outline.Reach()
@@ -248,8 +268,12 @@ func (c *valueCache) edit(hash keyHash, version hlc.Timestamp, label *valueLabel
 
 // put keeps a record of applied history that has a value, unless the trusted Writer has a newer one there.
 func (c *valueCache) put(hash keyHash, record Record, trusted writerID) {
-	actor := unsafe.Slice(unsafe.StringData(record.Actor), len(record.Actor))
-	c.putLabelled(hash, &valueLabel{version: record.Version, commit: record.Commit, actor: actor}, record.Value, trusted)
+	c.putLabelled(hash, labelOf(record, wholeValue), record.Value, trusted)
+}
+
+// putRecord is for the caches of kits and of copies.
+func (c *valueCache) putRecord(seeds headSeeds, version hlc.Timestamp, record []byte) {
+	c.putLabelled(seeds.hashVersion(version), &valueLabel{version: version, content: storedRecord}, record, 0)
 }
 
 func (c *valueCache) putLabelled(hash keyHash, label *valueLabel, value []byte, trusted writerID) {
@@ -258,12 +282,15 @@ func (c *valueCache) putLabelled(hash keyHash, label *valueLabel, value []byte, 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, e, body := r.find(hash)
-	if e != nil && e.version > label.version && (e.writer == 0 || e.writer == trusted) {
+	if e != nil && e.version > label.version && (e.writer == 0 || e.writer == trusted) || label.content == packedValue && e.holds(label.version, trusted) {
 		return
 	}
 	if e == nil || int(e.room) < size || e.isLent() {
 		// Edits change a value's length a little and add to its tip, so there is room for both to grow.
-		total := (entryBytes + size + min(size/4, 384) + size/32 + lineBytes - 1) &^ (lineBytes - 1)
+		if label.content < packedValue {
+			size += min(size/4, 384) + size/32
+		}
+		total := (entryBytes + size + lineBytes - 1) &^ (lineBytes - 1)
 		if total > len(r.data)/4 || !r.makeRoom(uint64(total)) {
 			return
 		}
@@ -337,5 +364,7 @@ func (r *valueRing) makeRoom(size uint64) bool {
 		}
 		r.tail += uint64(len(oldest))
 	}
+	next, _ := r.at(r.tail)
+	arena.Fetch(unsafe.Pointer(next), lineBytes) // for the next put
 	return true
 }

@@ -14,23 +14,43 @@ import (
 // caches, so whatever it leaves out or fails to read is read again by whoever wants it. The zero value is empty. It is for one goroutine, and one use.
 type Wave struct {
 	kits   []live.Wanted
-	copies []*wantedCopies
+	copies []*wantedKits
 	// apart is work in several steps, each of which names the next. One group's runs beside the others'.
 	apart []func(readAll direct.Reader)
 }
 
-// wantedCopies are those that some of a group's kits name.
-type wantedCopies struct {
-	group    *Group
-	seeds    headSeeds
-	versions []hlc.Timestamp
+// usualGroups is how many a node leads, if its data is cold.
+const usualGroups = 8
+
+// wantedKits is one group's share of a wave.
+type wantedKits struct {
+	group *Group
+	seeds headSeeds
+	// copies are those that the kits name, if withCopies is set.
+	withCopies bool
+	copies     []hlc.Timestamp
 }
 
-func (c *wantedCopies) noteKit(version hlc.Timestamp, encoded []byte) {
-	named := namedCopy(version, encoded)
-	if named > c.group.Floor() && !c.group.store.copies.has(c.seeds.hashVersion(named), named, 0) {
-		c.versions = append(c.versions, named)
+func (k *wantedKits) take(version hlc.Timestamp, encoded []byte) {
+	k.group.store.kits.putRecord(k.seeds, version, encoded)
+	k.noteCopy(version, encoded)
+}
+
+func (k *wantedKits) noteCopy(version hlc.Timestamp, encoded []byte) {
+	if !k.withCopies {
+		return
 	}
+	if named := namedCopy(version, encoded); named > k.group.Floor() && !k.group.store.copies.has(k.seeds.hashVersion(named), named, 0) {
+		k.copies = append(k.copies, named)
+	}
+}
+
+func (k *wantedKits) isCached(version hlc.Timestamp) (cached bool) {
+	k.group.store.kits.lend(k.seeds.hashVersion(version), version, 0, func(_, encoded []byte) {
+		cached = !outdated(k.group, version, encoded)
+		k.noteCopy(version, encoded)
+	})
+	return cached
 }
 
 // ToRead adds what reading the newest values of a batch's first PrefetchBatch keys would wait for. It never waits itself.
@@ -85,42 +105,25 @@ func (w *Wave) addHeads(g *Group, heads []hlc.Timestamp, withCopies bool) {
 
 // addKits adds the kits of some versions, and returns the versions that have none. It overwrites versions.
 func (w *Wave) addKits(g *Group, versions []hlc.Timestamp, withCopies bool) (rest []hlc.Timestamp) {
-	var wanted []hlc.Timestamp
-	cache, copies := g.store.kits, &wantedCopies{group: g, seeds: g.seeds()}
-	note := func(version hlc.Timestamp, encoded []byte) {
-		if withCopies {
-			copies.noteKit(version, encoded)
-		}
-	}
-	isCached := func(version hlc.Timestamp) (cached bool) {
-		cache.lend(copies.seeds.hashVersion(version), version, 0, func(_, encoded []byte) {
-			cached = !outdated(g, version, encoded)
-			note(version, encoded)
-		})
-		return cached
-	}
-	rest = versions[:0]
+	k, wanted := &wantedKits{group: g, seeds: g.seeds(), withCopies: withCopies}, versions[:0]
 	for i, version := range versions {
+		if i%keysAhead == 0 {
+			g.store.kits.fetchRecords(k.seeds, versions[i:min(i+keysAhead, len(versions))])
+		}
 		switch {
 		case version == 0:
 		case !g.covers(version):
 			rest = append(rest, version)
-		case !isCached(version):
-			if wanted == nil {
-				wanted = make([]hlc.Timestamp, 0, len(versions)-i)
-			}
+		case !k.isCached(version):
 			wanted = append(wanted, version)
 		}
 	}
 	if len(wanted) > 0 {
 		slices.Sort(wanted)
-		w.kits = append(w.kits, live.Wanted{Dir: g.live.files, Versions: wanted, Bypass: g.store.outgrown.Load(), Visit: func(version hlc.Timestamp, encoded []byte) {
-			cache.put(copies.seeds.hashVersion(version), Record{Version: version, Value: encoded}, 0)
-			note(version, encoded)
-		}})
+		w.kits = append(slices.Grow(w.kits, usualGroups-min(len(w.kits), usualGroups)), live.Wanted{Dir: g.live.files, Versions: wanted, Bypass: g.store.outgrown.Load(), Visit: k.take})
 	}
-	if withCopies && len(wanted)+len(copies.versions) > 0 {
-		w.copies = append(w.copies, copies)
+	if withCopies && len(wanted)+len(k.copies) > 0 {
+		w.copies = append(slices.Grow(w.copies, usualGroups-min(len(w.copies), usualGroups)), k)
 	}
 	return rest
 }
@@ -147,8 +150,8 @@ func (w *Wave) read(readAll direct.Reader) {
 	}
 	var copies []column.Wanted
 	for _, c := range w.copies {
-		if len(c.versions) > 0 {
-			copies = append(copies, copiesToCache(c.group, c.versions))
+		if len(c.copies) > 0 {
+			copies = append(copies, copiesToCache(c.group, c.copies))
 		}
 	}
 	column.GatherAll(readAll, copies)

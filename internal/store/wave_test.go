@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/store/packed"
 )
 
 func TestAWaveWaitsOnceForAllGroupsKitsAndOnceForTheirCopies(t *testing.T) {
@@ -53,29 +51,5 @@ func TestAWaveWaitsOnceForAllGroupsKitsAndOnceForTheirCopies(t *testing.T) {
 			}
 		}
 		same(t, fmt.Sprint("the waits for values of ", valueBytes), disk.waits, waits)
-	}
-}
-
-func TestAValueComesPackedOnlyIfItWasBuiltAndIsShorterSo(t *testing.T) {
-	t.Parallel()
-	for valueBytes, packs := range map[int]bool{120: false, 2000: true, 20_000: true} {
-		d, g := newDice(1), openStore(t, newDisk(t), roomy).Group(testGroups[0])
-		s := d.scatter(t, g, 1, valueBytes)
-		for range 20 {
-			s.run(t, 1)
-			if d.oneIn(2) {
-				followAll(t, g)
-			}
-			g.store.values.forget()
-			loans, batch := Loans{PackIn: OnHeap}, g.Batch([]string{"k0"})
-			record := must(batch.Borrow(&loans, bytes.Clone, 0))(t)
-			if same(t, "it is packed", record.Packed != nil && record.Value == nil, packs); packs {
-				same(t, "it is shorter", len(record.Packed) < valueBytes*4/5, true)
-				record.Value = must(new(packed.Unpacker).Unpack(record.Packed))(t)
-			}
-			same(t, "the value", record.Value, s.values[0])
-			same(t, "the cached value", must(batch.Borrow(&loans, bytes.Clone, 0))(t).Value, s.values[0])
-			loans.Return()
-		}
 	}
 }

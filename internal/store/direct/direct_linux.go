@@ -29,7 +29,7 @@ func Open(fs vfs.FS, path string) vfs.File {
 		return nil
 	}
 	if bypassCache(file) {
-		return alignedFile{file, alignmentOf(file)}
+		return &alignedFile{file, uint32(file.Fd()), alignmentOf(file)}
 	}
 	_ = file.Close() // it was not used
 	return nil
@@ -38,6 +38,7 @@ func Open(fs vfs.FS, path string) vfs.File {
 // alignedFile is read in multiples of alignment.
 type alignedFile struct {
 	vfs.File
+	fd        uint32
 	alignment int64
 }
 
@@ -143,13 +144,13 @@ func (q *queue) setUp() bool {
 // readDirectly returns the indexes of the ranges that it did not read.
 func readDirectly(ranges []Range, visit Visitor) (rest []int) {
 	var q *queue
-	var wave []int
+	wave := make([]int, 0, queueReads)
 	used := int64(0)
 	flush := func() {
 		rest, wave, used = append(rest, q.read(ranges, wave, visit)...), wave[:0], 0
 	}
 	for i, r := range ranges {
-		file, suits := r.Direct.(alignedFile)
+		file, suits := r.Direct.(*alignedFile)
 		suits = suits && r.End-r.Offset <= MaxBytes
 		if suits && q == nil {
 			q = takeQueue()
@@ -164,7 +165,7 @@ func readDirectly(ranges []Range, visit Visitor) (rest []int) {
 			flush()
 		}
 		q.requests[len(wave)] = request{
-			id: uint64(len(wave)), fd: uint32(r.Direct.Fd()), offset: start,
+			id: uint64(len(wave)), fd: file.fd, offset: start,
 			buffer: uint64(uintptr(unsafe.Pointer(&q.memory[used]))), length: uint64(length),
 			flags: ringsBell, bell: q.bellFd,
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/durable"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -13,9 +14,6 @@ import (
 
 // A gap of up to bridgeBytes is read too, which costs less than another request to the disk.
 const bridgeBytes = 8 << 10
-
-// usualRuns is room for one node's part of a batch.
-const usualRuns = 64
 
 // Visitor is given a record, which lasts until it returns.
 type Visitor func(version hlc.Timestamp, record []byte)
@@ -45,45 +43,60 @@ func (d *Dir) Read(versions []hlc.Timestamp, bypass bool, visit Visitor) {
 
 // ReadAll visits the records that there are of the wanted versions, in any order. It asks for them all at once, and for neighbours together.
 func ReadAll(readAll direct.Reader, wanted []Wanted) {
-	count := 0
+	r := readings.Get().(*reading)
+	defer r.release()
 	for _, w := range wanted {
-		count += len(w.Versions)
+		r.add(w)
 	}
-	runs, ranges := make([]run, 0, min(count, usualRuns)), make([]direct.Range, 0, min(count, usualRuns))
-	held := make([]*file, 0, usualRuns)
-	defer func() {
-		for _, f := range held {
-			f.release()
+	readAll(r.ranges, func(i int, data []byte) { r.runs[i].visit(data) })
+	for i := range r.runs {
+		if !r.runs[i].wasRead {
+			r.runs[i].file.bad.Store(true)
 		}
-	}()
-	for _, w := range wanted {
-		for l, versions := w.Dir.list.Load(), w.Versions; len(versions) > 0; {
-			p, count := l.find(versions[0]), 1
-			if p != nil && !p.file.forged.Load() && p.file.acquire() {
-				held = append(held, p.file)
-				count = sort.Search(len(versions), func(i int) bool { return versions[i] > p.upTo })
-				if h, s := p.file.load(); h != nil {
-					runs = appendRuns(runs, p.file, s, versions[:count])
-					for i := len(ranges); i < len(runs); i++ {
-						runs[i].visitor, ranges = w.Visit, append(ranges, runs[i].rangeIn(h, w.Bypass))
-					}
+	}
+}
+
+// reading is one call of ReadAll. It has a range for each run.
+type reading struct {
+	runs   []run
+	ranges []direct.Range
+	held   []*file
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+func (r *reading) add(w Wanted) {
+	for l, versions := w.Dir.list.Load(), w.Versions; len(versions) > 0; {
+		p, count := l.find(versions[0]), 1
+		if p != nil && !p.file.forged.Load() && p.file.acquire() {
+			r.held = append(r.held, p.file)
+			count = sort.Search(len(versions), func(i int) bool { return versions[i] > p.upTo })
+			if h, s := p.file.load(); h != nil {
+				r.runs = appendRuns(r.runs, p.file, s, versions[:count])
+				for i := len(r.ranges); i < len(r.runs); i++ {
+					r.runs[i].visitor, r.ranges = w.Visit, append(r.ranges, r.runs[i].rangeIn(h, w.Bypass))
 				}
 			}
-			versions = versions[count:]
 		}
+		versions = versions[count:]
 	}
-	readAll(ranges, func(i int, data []byte) { runs[i].visit(data) })
-	for i := range runs {
-		if !runs[i].wasRead {
-			runs[i].file.bad.Store(true)
-		}
+}
+
+func (r *reading) release() {
+	for _, f := range r.held {
+		f.release()
 	}
+	clear(r.runs)
+	clear(r.ranges)
+	clear(r.held)
+	r.runs, r.ranges, r.held = r.runs[:0], r.ranges[:0], r.held[:0]
+	readings.Put(r)
 }
 
 func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {
 	before := len(runs) // those have other versions, even if they are of the same file
 	for i, version := range versions {
-		block := sort.Search(s.blocks, func(b int) bool { return s.index.first(b) > version }) - 1
+		block := s.index[:s.blocks*indexEntryBytes].blockAt(version)
 		if block < 0 {
 			continue
 		}

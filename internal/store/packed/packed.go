@@ -64,7 +64,12 @@ func (v Value) Len() int {
 type Unpacker struct{ value, spare []byte }
 
 // Unpack returns the value, which the caller owns.
-func (u *Unpacker) Unpack(v Value) ([]byte, error) {
+func (u *Unpacker) Unpack(v Value) ([]byte, error) { return u.unpack(v, true) }
+
+// Show is Unpack for a value that need last only until the next call.
+func (u *Unpacker) Show(v Value) ([]byte, error) { return u.unpack(v, false) }
+
+func (u *Unpacker) unpack(v Value, fresh bool) ([]byte, error) {
 	_, start := binary.Uvarint(v)
 	if start <= 0 || start == len(v) {
 		return nil, ErrMalformed
@@ -75,8 +80,8 @@ func (u *Unpacker) Unpack(v Value) ([]byte, error) {
 		if n < 0 {
 			return nil, ErrMalformed
 		}
-		dst, last := u.spare[:0], at+n == len(v)
-		if last {
+		dst, owned := u.spare[:0], fresh && at+n == len(v)
+		if owned {
 			dst = make([]byte, 0, v.Len())
 		}
 		var err error
@@ -88,7 +93,7 @@ func (u *Unpacker) Unpack(v Value) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
-		if at += n; !last {
+		if at += n; !owned {
 			u.value, u.spare = value, u.value
 		}
 	}

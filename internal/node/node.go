@@ -93,7 +93,7 @@ func Run(ctx context.Context, o Options) error {
 	for {
 		var running atomic.Pointer[node]
 		err := unlessStopHangs(ctx, func() bool { return running.Load().diskHangs() }, func() error {
-			background := budget.New(o.Cores)
+			background := o.NewBudget(o.Cores)
 			return p.withStore(background, func(o Options, st *store.Store) error { return p.runOnce(ctx, o, st, background, &running) })
 		})
 		if again, err := p.mend(ctx, err); !again || err != nil || ctx.Err() != nil {

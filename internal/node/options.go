@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 )
 
@@ -63,6 +64,8 @@ type Options struct {
 	Wall func() time.Time
 	// CPUTime is what the process has used so far.
 	CPUTime func() time.Duration
+	// NewBudget makes the scheduler.
+	NewBudget func(cores int) *budget.Budget
 	// Crash ends the node at once, with no handover, when it is closed.
 	Crash        <-chan struct{}
 	Store        store.Options
@@ -109,6 +112,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Wall == nil {
 		o.Wall = time.Now
+	}
+	if o.NewBudget == nil {
+		o.NewBudget = budget.New
 	}
 	if o.CPUTime == nil {
 		o.CPUTime = cpuTime

@@ -42,6 +42,8 @@ const (
 
 	// Replication and recovery.
 
+	// SharedStrain has a heartbeat say that its sender's jobs are far behind.
+	SharedStrain Feature = 5
 	// Seams has a layout say what its restore may have lost.
 	Seams Feature = 5
 	// BackupEpochs has a backup say which epochs' numbers its history has used.

@@ -31,6 +31,7 @@ func (t *Transport) greet(ctx context.Context) {
 		}
 		t.measureSpeed()
 		t.measurePace()
+		t.measureStrain()
 		t.agreement.Settle()
 		news.tell(t)
 		for _, l := range *t.links.Load() {
@@ -56,7 +57,7 @@ func (t *Transport) sendHello(l *link) {
 		Reading:       encodeReading(t.agreement.ReadingFor(hlc.NodeID(l.node.ID))),
 		LayoutVersion: t.View.Layout().Version, Needed: l.needed.Load(),
 		RoundTrips: speed.GetRoundTrips(), Sync: speed.GetSync(), RunNs: int64(t.Odometer.Read()),
-		Hung: t.hangs != nil && t.hangs(),
+		Hung: t.hangs != nil && t.hangs(), Strained: t.saysStrained.Load(),
 	}))
 }
 

@@ -81,6 +81,7 @@ type Transport struct {
 	onJoin    JoinHandler
 	onCompare Comparer
 	hangs     func() bool
+	strained  func() bool
 	recoverer Recoverer
 	side      atomic.Pointer[side]
 	server    *grpc.Server
@@ -101,6 +102,8 @@ type Transport struct {
 	syncPace         syncPace
 	slowest          atomic.Pointer[Pace]
 	sharesGroupsWith []cluster.NodeID
+	saysStrained     atomic.Bool
+	strainedAmong    atomic.Int64
 
 	mu    sync.Mutex
 	conns map[cluster.NodeID]*callConn // nil once closed

@@ -30,6 +30,16 @@ func TestTheBeatFollowsTheFirstAnswersToProbes(t *testing.T) {
 	}
 }
 
+func TestStrainLengthensTheBeatOnlyAmongManyPeers(t *testing.T) {
+	const ms = time.Millisecond
+	var b beats
+	for peers, want := range map[int]time.Duration{0: 2 * ms, 2: 2 * ms, 4: 4 * ms, 6: 8 * ms, 100: 8 * ms} {
+		if b.noteStrain(peers); b.length() != want {
+			t.Errorf("among %d the beat is %v", peers, b.length())
+		}
+	}
+}
+
 func TestANodeBeatsOnlyWhileItIsShortOfTime(t *testing.T) {
 	var b beats
 	now, cpu, probe := time.Now(), time.Second, uint64(0)

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/restart"
@@ -165,6 +166,7 @@ func Open(c Config) (*Host, error) {
 	h.cold = c.Store.StoredBytes() >= leastPrepared
 	c.Peers.OnCompare(h.compare)
 	c.Peers.ReportHangs(h.writesHang)
+	c.Peers.ReportStrain(func() bool { return h.Layout().Has(format.SharedStrain) && h.Budget.Strained() })
 	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
 	wire.RegisterLogsServer(c.Peers.Services(), logServer{host: h})
 	return h, nil

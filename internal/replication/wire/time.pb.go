@@ -34,7 +34,9 @@ type Heartbeat struct {
 	// Since format 4. A write has long been waiting for the sender's disk.
 	Hung bool `protobuf:"varint,6,opt,name=hung,proto3" json:"hung,omitempty"`
 	// The reading of the sender's odometer.
-	RunNs         int64 `protobuf:"varint,7,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
+	RunNs int64 `protobuf:"varint,7,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
+	// Since format 5. Jobs' batches have long been queueing at the sender.
+	Strained      bool `protobuf:"varint,8,opt,name=strained,proto3" json:"strained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Heartbeat) GetRunNs() int64 {
 		return x.RunNs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetStrained() bool {
+	if x != nil {
+		return x.Strained
+	}
+	return false
 }
 
 type RoundTrip struct {
@@ -453,7 +462,7 @@ var File_internal_replication_wire_time_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"\n" +
-	"$internal/replication/wire/time.proto\x12\vrecant.wire\"\x8f\x02\n" +
+	"$internal/replication/wire/time.proto\x12\vrecant.wire\"\xab\x02\n" +
 	"\tHeartbeat\x123\n" +
 	"\areading\x18\x01 \x01(\v2\x19.recant.wire.ClockReadingR\areading\x12%\n" +
 	"\x0elayout_version\x18\x02 \x01(\x04R\rlayoutVersion\x12\x16\n" +
@@ -462,7 +471,8 @@ const file_internal_replication_wire_time_proto_rawDesc = "" +
 	"roundTrips\x12*\n" +
 	"\x04sync\x18\x05 \x01(\v2\x16.recant.wire.QuartilesR\x04sync\x12\x12\n" +
 	"\x04hung\x18\x06 \x01(\bR\x04hung\x12\x15\n" +
-	"\x06run_ns\x18\a \x01(\x03R\x05runNs\"K\n" +
+	"\x06run_ns\x18\a \x01(\x03R\x05runNs\x12\x1a\n" +
+	"\bstrained\x18\b \x01(\bR\bstrained\"K\n" +
 	"\tRoundTrip\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
 	"\x04took\x18\x02 \x01(\v2\x16.recant.wire.QuartilesR\x04took\"A\n" +

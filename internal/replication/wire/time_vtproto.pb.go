@@ -49,6 +49,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Strained {
+		i--
+		if m.Strained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RunNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunNs))
 		i--
@@ -424,6 +434,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.RunNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunNs))
 	}
+	if m.Strained {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -754,6 +767,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Strained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

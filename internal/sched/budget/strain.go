@@ -49,6 +49,13 @@ func (s *strain) rest(class Class, debt time.Duration, now time.Time) time.Durat
 	return 0
 }
 
+// Strained reports whether jobs' batches have lately queued for long.
+func (b *Budget) Strained() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.strain.on(time.Now())
+}
+
 // Waits are how long some batch has been waiting for its turn, since the node started.
 type Waits struct {
 	All time.Duration

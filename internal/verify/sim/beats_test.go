@@ -38,7 +38,10 @@ func randomText(rng *rand.Rand, size int) []byte {
 }
 
 // keepBusy writes enough to every group that the nodes work in beats. No write may fail.
-func (s *scenario) keepBusy() (stop func()) {
+func (s *scenario) keepBusy() (stop func()) { return s.keepBusyWith(8) }
+
+// keepBusyWith makes some writes in each half beat.
+func (s *scenario) keepBusyWith(count int) (stop func()) {
 	c, err := client.Dial(s.t.Context(), client.Config{
 		Addrs: []string{s.machines[0].address()}, Token: s.token, DialOptions: []grpc.DialOption{grpc.WithContextDialer(s.callers.Dial)},
 	})
@@ -49,7 +52,7 @@ func (s *scenario) keepBusy() (stop func()) {
 	var writers sync.WaitGroup
 	writers.Go(func() {
 		for rng, n := rand.New(rand.NewPCG(1, 2)), 0; ctx.Err() == nil; time.Sleep(beat / 2) {
-			writes := make([]client.Write, 8)
+			writes := make([]client.Write, count)
 			for i := range writes {
 				writes[i], n = client.Write{Op: client.OpPut, Key: fmt.Sprint("filler/", n), Value: randomText(rng, 300), Overwrite: true}, n+1
 			}

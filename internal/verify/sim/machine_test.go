@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
@@ -38,6 +39,7 @@ type machine struct {
 	disk    *simdisk.Disk
 	skew    atomic.Int64
 	process atomic.Pointer[process]
+	budget  atomic.Pointer[budget.Budget]
 	// vault is what it finds at any archive's location.
 	vault atomic.Pointer[archivetest.Memory]
 }
@@ -79,6 +81,10 @@ func (m *machine) launch(excused bool) {
 		SearchAllowance: []int64{0, 1 << 40, 12_000}[w.seed%3],
 	}
 	options.Store.RecentSegments = w.recentSegments
+	options.NewBudget = func(cores int) *budget.Budget {
+		m.budget.Store(budget.New(cores))
+		return m.budget.Load()
+	}
 	if w.fullCores {
 		options.CPUTime = func() time.Duration { return 1000 * time.Since(w.began) }
 	} else if w.idleCores {

@@ -212,6 +212,18 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A type for the amounts let a formula's 0 through](bugs/type-flag-lets-formula-zero-through.md).
 - [A replay passed its check, and then refused a row](bugs/replay-refuses-bare-value-halfway.md).
 - [A filter from a summary's first time missed the first change](bugs/summary-first-misses-its-change.md).
+- [A clean stop gave a balancer no notice](bugs/stop-gives-balancer-no-notice.md).
+- [Stock gRPC clients' health checks did not work](bugs/grpc-health-watch-missing.md).
+- [Debian's nginx could not reach a node](bugs/tls-1-2-proxy-cannot-connect.md).
+- [Behind Apache, no key with a slash could be read](bugs/python-slash-refused-by-proxy.md).
+- [A refusal could pass 8 KiB of trailers](bugs/grpc-error-passes-8-kib.md).
+- [A provider's sound keys and tokens were refused](bugs/provider-key-dropped-for-its-certificate.md).
+- [A provider was saved though its keys could not be fetched](bugs/provider-saved-without-its-keys.md).
+- [A rule could not reach through a name with a dot](bugs/dotted-claim-never-matches.md).
+- [A postcode was taken for a number, with no hint](bugs/query-digits-find-nothing.md).
+- [A `credential_process` was misread, and could hang for ever](bugs/hung-key-helper-stops-archive.md).
+- [One error from the key service ended a backup](bugs/key-service-error-ends-backup.md).
+- [A gateway's 404 was taken for lost history](bugs/gateway-404-called-lost-history.md).
 - [A good token is refused before its time](bugs/token-ends-early.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).

@@ -90,6 +90,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} serves nothing until enough clocks agree. Its /readyz says why."}
+      - alert: RecantCertificateExpiring
+        expr: recant_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate that {{ $labels.instance }} shows to callers ends within 14 days."}
       - alert: RecantRevocationsStale
         expr: recant_signin_age_seconds > 60
         labels: {severity: ticket}

@@ -139,7 +139,14 @@ tests:
       - {series: 'recant_clock_doubt_seconds{instance="n2"}', values: '0.009x5'}
       - {series: 'recant_clock_known{instance="n1"}', values: '1x5'}
       - {series: 'recant_clock_known{instance="n3"}', values: '0x5'}
+      - {series: 'recant_certificate_expiry_timestamp_seconds{instance="n1"}', values: '1000000x5'}
+      - {series: 'recant_certificate_expiry_timestamp_seconds{instance="n2"}', values: '2000000x5'}
     alert_rule_test:
+      - alertname: RecantCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: n1, severity: ticket}
+            exp_annotations: {summary: "The certificate that n1 shows to callers ends within 14 days."}
       - alertname: RecantTimeInDoubt
         eval_time: 3m
         exp_alerts:

@@ -352,8 +352,14 @@ def _merged(value: Any, patch: Any) -> Any:
     return merged
 
 
+def _untidy(key: str) -> bool:
+    """Report whether a proxy may tidy a key's path into another key's."""
+    return not {"", ".", ".."}.isdisjoint(key.split("/"))
+
+
 def _record_path(key: str) -> str:
-    return "/v1/records/" + urllib.parse.quote(key, safe="")
+    """Slashes stay as they are, since some proxies refuse an encoded one."""
+    return "/v1/records/" + urllib.parse.quote(key)
 
 
 def _asked_wait_s(path: str, body: dict | None) -> float:
@@ -554,15 +560,9 @@ class Client:
         return self._get(key, as_of=as_of, field=_names(fields))
 
     def _get(self, key: str, **query: Any) -> Record:
-        """A proxy may tidy a path into another key's. If it can have done so, the key is sent again in a body."""
-        untidy = not {"", ".", ".."}.isdisjoint(key.split("/"))
-        try:
-            reply = self.call("GET", _record_path(key), query=query)
-            if not untidy or reply.get("key") == key:
-                return Record._of(reply)
-        except Error as error:
-            if not untidy or error.code not in ("not_found", "forbidden", "invalid"):
-                raise
+        """A key that a proxy may tidy into another, or refuse, is sent in a body. It then waits for no turn."""
+        if not _untidy(key):
+            return Record._of(self.call("GET", _record_path(key), query=query))
         snapshot = self.read([key], as_of=query.get("as_of"), fields=query["field"])
         record = replace(snapshot[0], read_set=snapshot.read_set)
         if record.exists:

@@ -126,6 +126,13 @@ class Calm(WithClient):
         self.client.transact(lambda tx: tx.put("mend/2", tx.get("mend/2").value - 5), resolves=rollback)
         self.assertEqual([(c["state"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [("resolved", 1)] * 2)
 
+    def test_a_proxy_that_refuses_encoded_slashes_serves_every_key(self):
+        keys = ["slash/a b/1", "slash//2"]
+        for key in keys:
+            self.client.put(key, key)
+        with proxy(lambda forward: forward(), lambda path: "/nowhere" if "%2F" in path else path) as url, recant.Client(url, os.environ["RECANT_TOKEN"]) as behind:
+            self.assertEqual([behind.get(key).value for key in keys], keys)
+
     def test_a_proxy_that_tidies_paths_gives_no_other_record(self):
         for key in ("tidy/a/b", "tidy/a//b", "tidy/c//d"):
             self.client.put(key, key)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 // Errorf returns an error that carries code to the caller.
@@ -38,9 +39,24 @@ var grpcCodes = map[Code]codes.Code{
 	Code_CODE_PARTLY_APPLIED:   codes.Unknown,
 }
 
+// Stock clients and proxies take 8 KiB of trailers. A status has its message twice, once at up to three bytes for one, and its detail in base64.
+const maxStatusMessage, maxDetailMessage = 512, 2048
+
+// shortened cuts the middle out of a message, which is where a long key stands.
+func shortened(message string, limit int) string {
+	if len(message) <= limit {
+		return message
+	}
+	return strings.ToValidUTF8(message[:limit/2]+"…"+message[len(message)-limit/2:], "")
+}
+
 // GRPCStatus makes gRPC send the error as a status with itself as the detail.
 func (e *Error) GRPCStatus() *status.Status {
-	plain := status.New(grpcCodes[e.GetCode()], e.GetMessage())
+	plain := status.New(grpcCodes[e.GetCode()], shortened(e.GetMessage(), maxStatusMessage))
+	if len(e.GetMessage()) > maxDetailMessage {
+		e = proto.CloneOf(e)
+		e.Message = shortened(e.Message, maxDetailMessage)
+	}
 	if detailed, err := plain.WithDetails(e); err == nil {
 		return detailed
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// hungStopSeconds is over what a stop spends on its callers and peers, and under the 30 s that the systemd unit allows it.
+// hungStopSeconds is over what a stop usually spends on its notice, callers and peers, and under the 30 s that the systemd unit allows it.
 const hungStopSeconds = 15
 
 // longestStopSeconds also ends a hang that nothing notices, such as one that begins as the store is closed.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/node/callertls"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -41,6 +42,10 @@ type Options struct {
 	// RequireIdempotencyKeys refuses HTTP writes that have none. It is for a node behind a proxy that repeats requests, and
 	// is off by default as it breaks plain callers. See journal/bugs/repeat-meets-lasting-refusal.md.
 	RequireIdempotencyKeys bool
+	// Certificate, if it is set, is shown to callers who come by another name than the node's own.
+	Certificate *callertls.Files
+	// StopNotice, if it is set, is how long the node serves on after it has said that it is about to stop.
+	StopNotice *time.Duration
 	// Rescue makes the node write an operator's token for itself in Dir.
 	Rescue bool
 	// JustMade is the word of whoever has created the cluster a moment ago, and now starts it. Any other first start

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/credentials"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cork"
 	"github.com/harbor-mutual/recant/internal/base/quickhttp"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/node/callertls"
 )
 
 // clockPatience is how long a starting node keeps callers waiting while it learns the time.
@@ -27,9 +29,18 @@ const clockPatience = 1500 * time.Millisecond
 // serveCallers serves HTTP and gRPC until the node is asked to stop, or ctx ends because it has failed.
 func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports listeners) error {
 	self := n.identity.Layout.Node(n.identity.Self)
-	config, err := n.identity.TLS()
+	own, err := n.identity.TLS()
 	if err != nil {
 		return err
+	}
+	config := callertls.Config(own, n.Certificate)
+	if n.Certificate != nil {
+		if cluster.Private(self.HTTP) {
+			return errors.New("a node whose address is loopback serves with no TLS, so it has no use for --tls-cert")
+		}
+		n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "recant_certificate_expiry_timestamp_seconds", Help: "When the certificate of --tls-cert expires.",
+		}, func() float64 { return float64(n.Certificate.Expires().Unix()) }))
 	}
 	n.guard(&ports)
 	var security credentials.TransportCredentials
@@ -64,6 +75,8 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 	case <-ctx.Done():
 	case <-stop:
 		n.Log.Info("stopping")
+		n.service.GiveNotice()
+		wait.Sleep(ctx, n.stopNotice(self))
 		handover, cancel := context.WithTimeout(ctx, handoverTime)
 		defer cancel()
 		n.host.Resign(handover)
@@ -81,4 +94,17 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 	defer cancelPeers()
 	n.host.Peers.Drain(peers)
 	return err
+}
+
+// usualStopNotice covers a balancer that checks every 2 s, and acts on the second failure.
+const usualStopNotice = 5 * time.Second
+
+func (n *node) stopNotice(self cluster.Node) time.Duration {
+	switch {
+	case n.StopNotice != nil:
+		return *n.StopNotice
+	case cluster.Private(self.HTTP):
+		return 0
+	}
+	return usualStopNotice
 }

@@ -63,7 +63,7 @@ func (n *node) newSigner(clock *hlc.Clock) *auth.Signer {
 		return clock.Agreed()
 	})
 	signer.Stamp = func() time.Time { return clock.Now().Time() }
-	signer.KnowsTime = clock.Ready
+	signer.KnowsTime, signer.Log = clock.Ready, n.Log
 	signer.SealWith(n.identity.SealingSeeds())
 	return signer
 }

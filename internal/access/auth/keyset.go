@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +45,7 @@ type keySet struct {
 	issuer string
 	now    func() time.Time
 	client *http.Client
+	log    *slog.Logger
 
 	fetching singleflight.Group
 	known    atomic.Pointer[published]
@@ -55,12 +59,13 @@ type published struct {
 	triedAt, fetchedAt moment
 	// date is the provider's own time when they came, if it gave that.
 	date time.Time
+	// failing says that the last try failed.
+	failing bool
 }
 
 type discovery struct {
-	KeysURL    string   `json:"jwks_uri"`
-	Algorithms []string `json:"id_token_signing_alg_values_supported"`
-	readAt     moment
+	KeysURL string `json:"jwks_uri"`
+	readAt  moment
 }
 
 // thumbprint stands for a public key. A provider may give one ID to one key after another.
@@ -71,9 +76,9 @@ type providerKey struct {
 	thumbprint thumbprint
 }
 
-func newKeySet(issuer string, now func() time.Time) *keySet {
+func newKeySet(issuer string, now func() time.Time, log *slog.Logger) *keySet {
 	line := providerLine{rate.NewLimiter(rate.Every(providerRequestGap), providerRequestBurst)}
-	s := &keySet{issuer: issuer, now: now, client: &http.Client{Transport: line, Timeout: providerTimeout}}
+	s := &keySet{issuer: issuer, now: now, log: log, client: &http.Client{Transport: line, Timeout: providerTimeout}}
 	s.known.Store(&published{})
 	return s
 }
@@ -122,7 +127,15 @@ func (s *keySet) check(key thumbprint) error {
 func (s *keySet) renew() <-chan singleflight.Result {
 	return s.fetching.DoChan("", func() (_ any, err error) {
 		next := *s.known.Load()
-		defer func() { next.triedAt = s.moment(); s.known.Store(&next) }()
+		defer func() {
+			if err != nil && !next.failing {
+				s.log.Warn("cannot get the identity provider's keys", "issuer", s.issuer, "error", err)
+			} else if err == nil && next.failing {
+				s.log.Info("has the identity provider's keys again", "issuer", s.issuer)
+			}
+			next.triedAt, next.failing = s.moment(), err != nil
+			s.known.Store(&next)
+		}()
 		if s.since(next.readAt) >= rediscoverEvery {
 			if found, err := s.discover(); err == nil {
 				next.discovery = found
@@ -142,6 +155,9 @@ func (s *keySet) discover() (found discovery, err error) {
 	provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), s.client), s.issuer)
 	if err == nil {
 		err = provider.Claims(&found)
+	}
+	if err == nil && found.KeysURL == "" {
+		err = errors.New(`its discovery document has no "jwks_uri"`)
 	}
 	found.readAt = s.moment()
 	return found, err
@@ -165,7 +181,7 @@ func (s *keySet) fetch(url string) (keys []providerKey, date time.Time, err erro
 	for _, text := range list.Keys {
 		var key jose.JSONWebKey
 		// RFC 7517 has a reader ignore the keys that it does not understand.
-		if key.UnmarshalJSON(text) != nil || !key.IsPublic() || key.Use == "enc" {
+		if key.UnmarshalJSON(withoutCertificate(text)) != nil || !key.IsPublic() || key.Use == "enc" {
 			continue
 		}
 		if sum, err := key.Thumbprint(crypto.SHA256); err == nil {
@@ -174,6 +190,15 @@ func (s *keySet) fetch(url string) (keys []providerKey, date time.Time, err erro
 	}
 	date, _ = http.ParseTime(resp.Header.Get("Date"))
 	return keys, date, nil
+}
+
+// withoutCertificate drops members that are of no use here, and for whose flaws the library would refuse a sound key.
+func withoutCertificate(key []byte) []byte {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(key, &members) // what is no object becomes null, which is no key either
+	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+	key, _ = json.Marshal(members)
+	return key
 }
 
 var errUnknownKey = errors.New("none of the provider's keys signed it")

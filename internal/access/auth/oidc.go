@@ -3,6 +3,8 @@ package auth
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -20,9 +22,13 @@ const maxProviderLead = time.Minute
 // errProviderDown goes to callers who are not yet known, so it says nothing of the network.
 var errProviderDown = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node cannot get the identity provider's keys")
 
-// Reach checks that the provider answers, and calls itself by the name that the settings give.
+// Reach checks that the provider calls itself by the name that the settings give, and publishes a key that can sign.
 func (p *Provider) Reach() error {
-	_, err := newKeySet(p.Issuer, time.Now).discover()
+	keys := newKeySet(p.Issuer, time.Now, slog.New(slog.DiscardHandler))
+	err := (<-keys.renew()).Err
+	if known := keys.known.Load(); err == nil && len(known.keys) == 0 {
+		return fmt.Errorf("%s lists no public key for signatures", known.KeysURL)
+	}
 	return err
 }
 
@@ -39,7 +45,11 @@ func (p *Provider) verify(token string, keys *keySet) (*Claims, error) {
 	}
 	var verified *oidc.IDToken
 	if err == nil {
-		config := &oidc.Config{ClientID: p.Audience, Now: keys.now, SupportedSigningAlgs: keys.known.Load().Algorithms}
+		// The provider's own list of algorithms speaks only of ID tokens.
+		config := &oidc.Config{ClientID: p.Audience, Now: keys.now}
+		for _, algorithm := range algorithms {
+			config.SupportedSigningAlgs = append(config.SupportedSigningAlgs, string(algorithm))
+		}
 		verified, err = oidc.NewVerifier(p.Issuer, checkedPayload(payload), config).Verify(context.Background(), token)
 	}
 	var said map[string]any

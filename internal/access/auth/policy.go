@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -227,7 +228,7 @@ func (s *Signer) successor(old *adopted, p *Policy, version hlc.Timestamp, value
 	case old != nil && old.Provider != nil && old.Provider.Issuer == p.Provider.Issuer:
 		next.providerKeys = old.providerKeys
 	default:
-		next.providerKeys = newKeySet(p.Provider.Issuer, s.now)
+		next.providerKeys = newKeySet(p.Provider.Issuer, s.now, cmp.Or(s.Log, slog.New(slog.DiscardHandler)))
 	}
 	return next
 }

@@ -160,13 +160,19 @@ func (r Rule) covers(prefixes []string) bool {
 }
 
 // lookUp finds a claim by its whole name, which may be a URL, or else by a path such as "realm_access.roles".
+// A part of that may have dots too, and shorter parts are tried first.
 func lookUp(said map[string]any, name string) any {
-	if claim, ok := said[name]; ok {
+	if claim, ok := said[name]; ok || len(said) == 0 {
 		return claim
 	}
-	first, rest, _ := strings.Cut(name, ".")
-	if inner, ok := said[first].(map[string]any); ok {
-		return lookUp(inner, rest)
+	for dot, c := range name {
+		if c != '.' {
+			continue
+		}
+		inner, _ := said[name[:dot]].(map[string]any)
+		if claim := lookUp(inner, name[dot+1:]); claim != nil {
+			return claim
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -28,7 +29,7 @@ func TestKeysAreFetchedAfterTheTimeIsSetBack(t *testing.T) {
 			var clock movableClock
 			var line countedLine
 			clock.skip(lead)
-			keys := newKeySet("https://provider.invalid", clock.now)
+			keys := newKeySet("https://provider.invalid", clock.now, slog.New(slog.DiscardHandler))
 			keys.client.Transport = &line
 			keys.known.Store(&published{discovery: discovery{KeysURL: "https://provider.invalid/keys", readAt: keys.moment()}, triedAt: keys.moment()})
 			clock.skip(-lead)

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -126,6 +127,8 @@ type Signer struct {
 	Stamp func() time.Time
 	// RunTime is how long the cluster has run, whatever its clocks have said, or zero if that is not counted. Set it before use.
 	RunTime func() time.Duration
+	// Log, if it is set before use, hears why a provider's keys cannot be had.
+	Log *slog.Logger
 
 	lasting, renewed Sealer
 

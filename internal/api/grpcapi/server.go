@@ -5,11 +5,9 @@ package grpcapi
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
 
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/grpcserve"
@@ -53,22 +51,4 @@ type api struct {
 	service *service.Service
 	// draining ends when the server begins to stop.
 	draining context.Context
-}
-
-// health answers as /readyz does. It has no Watch, which would hold up GracefulStop.
-type health struct {
-	grpc_health_v1.UnimplementedHealthServer
-	api    *api
-	server *grpcserve.Server
-}
-
-func (h health) Check(_ context.Context, req *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	if _, served := h.server.GetServiceInfo()[req.Service]; req.Service != "" && !served {
-		return nil, status.Error(codes.NotFound, "unknown service")
-	}
-	state := grpc_health_v1.HealthCheckResponse_SERVING
-	if h.api.service.Ready() != nil {
-		state = grpc_health_v1.HealthCheckResponse_NOT_SERVING
-	}
-	return &grpc_health_v1.HealthCheckResponse{Status: state}, nil
 }

@@ -114,6 +114,22 @@ func TestUndecodableRequests(t *testing.T) {
 	}
 }
 
+func TestAWatchFollowsReadinessAndEndsWithTheServer(t *testing.T) {
+	r := start(t, nil)
+	watch, err := grpc_health_v1.NewHealthClient(r.conn).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	check(t, err)
+	for _, want := range []string{"SERVING", "NOT_SERVING"} {
+		if health, err := watch.Recv(); health.GetStatus().String() != want {
+			t.Fatal(want, health, err)
+		}
+		r.Service.GiveNotice()
+	}
+	r.server.GracefulStop()
+	if _, err := watch.Recv(); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+		t.Error(err)
+	}
+}
+
 func TestHealthAndReflection(t *testing.T) {
 	r := start(t, nil)
 	for _, name := range []string{"", pb.Recant_ServiceDesc.ServiceName, pb.Evidence_ServiceDesc.ServiceName} {

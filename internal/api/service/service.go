@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,6 +74,7 @@ type Router interface {
 
 // Service serves the public calls. It is safe for concurrent use.
 type Service struct {
+	stopping atomic.Bool
 	// ShareDebts, if it is set before use, passes owed records to other nodes' TakeDebts.
 	// It fails if none took them, and among has a node other than this one.
 	ShareDebts func(ctx context.Context, text []byte, among []cluster.NodeID) error
@@ -106,6 +108,9 @@ const readyPatience = 750 * time.Millisecond
 
 // Ready returns nil if the node should be sent traffic.
 func (s *Service) Ready() error {
+	if s.stopping.Load() {
+		return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node is about to stop")
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), readyPatience)
 	defer cancel()
 	if err := s.deps.Cluster.Ready(); err != nil {
@@ -113,6 +118,9 @@ func (s *Service) Ready() error {
 	}
 	return s.deps.SignIn.Informed(ctx)
 }
+
+// GiveNotice has Ready fail from now on, while calls are still served.
+func (s *Service) GiveNotice() { s.stopping.Store(true) }
 
 // rule is what all requests for one call have in common.
 type rule struct {

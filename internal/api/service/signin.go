@@ -87,7 +87,7 @@ func (c Caller) providerOf(req *recantpb.Provider) (*auth.Provider, error) {
 		return nil, err
 	}
 	if err := p.Reach(); err != nil {
-		return nil, recantpb.Invalidf("the provider's discovery document could not be read: %.300s", err)
+		return nil, recantpb.Invalidf("the provider's discovery document and keys could not be read: %.300s", err)
 	}
 	return p, nil
 }

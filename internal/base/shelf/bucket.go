@@ -46,7 +46,7 @@ func openBucket(path string, c S3Config, stall time.Duration) (Shelf, error) {
 	case inTheClear(endpoint):
 		return nil, recantpb.Invalidf("%s would carry every record in the clear; beyond loopback, use https", endpoint.Host)
 	}
-	keys, err := c.keys()
+	keys, err := c.keys(stall)
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +100,10 @@ func regionOf(endpoint *url.URL, given string) (string, error) {
 	}
 	return region, nil
 }
+
+type noNetwork struct{}
+
+func (noNetwork) RoundTrip(*http.Request) (*http.Response, error) { return nil, errors.ErrUnsupported }
 
 // watchedConn fails once nothing has moved either way for a while. A deadline also covers a call that is already waiting.
 type watchedConn struct {
@@ -210,8 +214,10 @@ func (b *bucket) download(ctx context.Context, name string, opts *minio.GetObjec
 			body, _, header, err = minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, *opts)
 			return err
 		})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			err = fs.ErrNotExist
+		if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey {
+			if err = fs.ErrNotExist; reply.XMLName.Local == "" { // the library makes that code up for any 404
+				err = errors.New("the reply is a 404 that is not the bucket's own, as from a gateway with no route to it")
+			}
 		}
 		if err != nil {
 			return b.about(name, err)

@@ -1,10 +1,12 @@
 package shelf
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
@@ -44,13 +46,12 @@ func S3FromEnvironment() S3Config {
 	}
 }
 
-func (c S3Config) keys() (*credentials.Credentials, error) {
+func (c S3Config) keys(stall time.Duration) (*credentials.Credentials, error) {
 	switch {
 	case c.AccessKey != "" && c.SecretKey != "":
 		return credentials.NewStaticV4(c.AccessKey, c.SecretKey, c.SessionToken), nil
 	case c.KeysFile != "":
-		// Keys that are written in the file name no expiry, so the library reads it for each request.
-		return newProfileKeys(c.KeysFile), nil
+		return credentials.New(&renewal{fetch: profile{c.KeysFile, cmp.Or(os.Getenv("AWS_PROFILE"), "default"), stall}.fetch}), nil
 	case c.WebIdentityFile != "":
 		if u, ok := webAddress(c.STSEndpoint); !ok || inTheClear(u) {
 			return nil, recantpb.Invalidf("AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ENDPOINT_URL_STS, such as https://sts.eu-west-1.amazonaws.com; beyond loopback, use https")
@@ -65,7 +66,7 @@ func (c S3Config) keys() (*credentials.Credentials, error) {
 		"AWS_WEB_IDENTITY_TOKEN_FILE, AWS_CONTAINER_CREDENTIALS_FULL_URI or AWS_EC2_METADATA_SERVICE_ENDPOINT")
 }
 
-// roleKeys renews a role's keys when four fifths of their life has passed. The library picks the protocol in
+// roleKeys returns those of a role. The library picks the protocol in
 // the order of keys, and falls back on AWS's own addresses only when it is given no endpoint.
 func (c S3Config) roleKeys(variable, endpoint string) (*credentials.Credentials, error) {
 	if _, ok := webAddress(endpoint); !ok {
@@ -73,7 +74,7 @@ func (c S3Config) roleKeys(variable, endpoint string) (*credentials.Credentials,
 	}
 	role := &credentials.IAM{Endpoint: endpoint}
 	role.EKSIdentity.TokenFile, role.Container.CredentialsFullURI = c.WebIdentityFile, c.ContainerEndpoint
-	return credentials.New(role), nil
+	return credentials.New(&renewal{fetch: role.RetrieveWithCredContext}), nil
 }
 
 func webAddress(text string) (*url.URL, bool) {

@@ -1,10 +1,14 @@
 package shelf
 
 import (
-	"cmp"
-	"errors"
-	"net/http"
-	"os"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"runtime"
+	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"gopkg.in/ini.v1"
@@ -12,44 +16,74 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// profileKeys keeps the library to the file and its credential_process. Left alone, it would take a token from the
-// home folder to AWS's sign-on service, and send a request unsigned if the profile gave no keys.
-type profileKeys struct{ credentials.FileAWSCredentials }
-
-func newProfileKeys(file string) *credentials.Credentials {
-	return credentials.New(&profileKeys{credentials.FileAWSCredentials{Filename: file, Profile: cmp.Or(os.Getenv("AWS_PROFILE"), "default")}})
+// profile gives the keys of one profile in a file. The library's reader would take a token from the home folder to
+// AWS's sign-on service, send a request unsigned if there were no keys, and wait for ever for a credential_process.
+type profile struct {
+	file, name string
+	// patience is for a credential_process.
+	patience time.Duration
 }
 
-func (p *profileKeys) Retrieve() (credentials.Value, error) { return p.RetrieveWithCredContext(nil) }
-
-func (p *profileKeys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	if p.signsOn() {
-		return credentials.Value{}, recantpb.Invalidf("the profile %q in %s uses AWS's single sign-on, which Recant does not call; "+
-			"use another with \"credential_process = aws configure export-credentials --profile %[1]s\"", p.Profile, p.Filename)
-	}
-	// The library reads the file again, and it may have changed.
-	keys, err := p.FileAWSCredentials.RetrieveWithCredContext(&credentials.CredContext{Client: &http.Client{Transport: noNetwork{}}})
-	if err == nil && (keys.AccessKeyID == "" || keys.SecretAccessKey == "") {
-		err = recantpb.Invalidf("the profile %q in %s has no keys; give it aws_access_key_id and aws_secret_access_key, or a credential_process that prints them", p.Profile, p.Filename)
-	}
-	return keys, err
-}
-
-// signsOn leaves it to the library to report a file or a profile that cannot be read.
-func (p *profileKeys) signsOn() bool {
-	file, err := ini.Load(p.Filename)
+// fetch has keys that are written in the file expire at once, so that it is read for each request.
+func (p profile) fetch(*credentials.CredContext) (credentials.Value, error) {
+	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true}, p.file)
 	if err != nil {
-		return false
+		return credentials.Value{}, recantpb.Invalidf("%s cannot be read as a file of profiles: %s", p.file, withoutLine(err))
 	}
-	profile, err := file.GetSection(p.Profile)
+	section, err := file.GetSection(p.name)
 	if err != nil {
-		profile = file.Section("profile " + p.Profile)
+		section = file.Section("profile " + p.name)
 	}
-	return profile.Key("sso_role_name").String() != "" && profile.Key("aws_access_key_id").String() == ""
+	setting := func(name string) string { return strings.Trim(section.Key(name).String(), `"'`) }
+	keys := credentials.Value{
+		AccessKeyID: setting("aws_access_key_id"), SecretAccessKey: setting("aws_secret_access_key"), SessionToken: setting("aws_session_token"),
+		Expiration: time.Now(),
+	}
+	switch line := section.Key("credential_process").String(); {
+	case keys.AccessKeyID != "" && keys.SecretAccessKey != "":
+		return keys, nil
+	case setting("sso_role_name") != "":
+		return keys, recantpb.Invalidf("the profile %q in %s uses AWS's single sign-on, which Recant does not call; "+
+			"use another with \"credential_process = aws configure export-credentials --profile %[1]s\"", p.name, p.file)
+	case line != "":
+		return p.run(line)
+	}
+	return keys, recantpb.Invalidf("the profile %q in %s has no keys; give it aws_access_key_id and aws_secret_access_key, or a credential_process that prints them", p.name, p.file)
 }
 
-type noNetwork struct{}
+// withoutLine drops the line that the parser quotes, which may be a secret.
+func withoutLine(err error) string {
+	if ini.IsErrDelimiterNotFound(err) {
+		return `a line has no "="`
+	}
+	return err.Error()
+}
 
-func (noNetwork) RoundTrip(*http.Request) (*http.Response, error) {
-	return nil, errors.New("a profile's keys are not fetched from the network")
+// run gives the line to the shell, as AWS's own library does.
+func (p profile) run(line string) (credentials.Value, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), p.patience)
+	defer cancel()
+	shell, flag := "/bin/sh", "-c"
+	if runtime.GOOS == "windows" {
+		shell, flag = "cmd.exe", "/C"
+	}
+	var complaint bytes.Buffer
+	helper := exec.CommandContext(ctx, shell, flag, line) //nolint:gosec // the operator's own command
+	helper.Stderr, helper.WaitDelay = &complaint, time.Second
+	endWithChildren(helper)
+	out, err := helper.Output()
+	if ctx.Err() != nil {
+		err = fmt.Errorf("it had not ended after %v", p.patience)
+	}
+	if err != nil {
+		return credentials.Value{}, fmt.Errorf("the credential_process of the profile %q: %w: %.300q", p.name, err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	var said struct {
+		AccessKeyID, SecretAccessKey, SessionToken string
+		Expiration                                 time.Time
+	}
+	if json.Unmarshal(out, &said) != nil || said.AccessKeyID == "" || said.SecretAccessKey == "" {
+		return credentials.Value{}, recantpb.Invalidf("the credential_process of the profile %q printed no keys; it must print JSON with AccessKeyId and SecretAccessKey", p.name)
+	}
+	return credentials.Value{AccessKeyID: said.AccessKeyID, SecretAccessKey: said.SecretAccessKey, SessionToken: said.SessionToken, Expiration: said.Expiration}, nil
 }

@@ -179,7 +179,7 @@ func (e untrustedError) Unwrap() error { return e.error }
 
 // trusting returns a TLS configuration that trusts caFile, or the system's roots if it is "".
 func trusting(caFile string) (*tls.Config, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS13}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
 	if caFile == "" {
 		return config, nil
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/node/callertls"
 	"github.com/harbor-mutual/recant/internal/sched/cpu"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -61,6 +62,16 @@ With --join it first becomes a member of a running cluster, unless the folder is
 	flags.StringSliceVar(&o.UpgradeWithout, "upgrade-without", nil, "with --upgrade, do not wait for these absent `nodes`")
 	flags.BoolVar(&o.RequireIdempotencyKeys, "require-idempotency-keys", false, "refuse HTTP writes that have no idempotency key, as a proxy may repeat them")
 	flags.BoolVar(&o.TrustClock, "trust-clock", false, "if no running node has kept the time, take it from this machine's clock, and do not wait for others")
+	certFile := flags.String("tls-cert", "", "a PEM `file` with a certificate for callers who come by another name, such as a balancer's")
+	keyFile := flags.String("tls-key", "", "the PEM `file` with its key")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	flags.Func("stop-notice", "after SIGTERM, fail /readyz and serve on for this `duration` (default 5s, or none on loopback)", func(text string) error {
+		notice, err := time.ParseDuration(text)
+		if o.StopNotice = &notice; err != nil || notice < 0 || notice > time.Minute {
+			return errors.New("it must be a duration from 0s to 1m")
+		}
+		return nil
+	})
 	offset := clockOffsetFlag(cmd)
 	profileAddr := flags.String("pprof", "", "serve Go's profiles at this loopback `address`; port 0 picks one and logs it")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
@@ -68,6 +79,13 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		o.ClockOffset, o.Log = *offset, slog.New(slog.NewTextHandler(a.stderr, nil))
 		if a.json {
 			o.Log = slog.New(slog.NewJSONHandler(a.stderr, nil))
+		}
+		if cmd.Flags().Changed("tls-cert") {
+			var err error
+			if o.Certificate, err = callertls.Open(*certFile, *keyFile); err != nil {
+				return recantpb.Invalidf("%v", err)
+			}
+			go o.Certificate.Follow(cmd.Context(), o.Log)
 		}
 		o.JustMade = os.Getenv(node.JustMadeVariable) != ""
 		o.Cores = cmp.Or(o.Cores, runtime.GOMAXPROCS(0))

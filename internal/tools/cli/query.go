@@ -32,12 +32,30 @@ func (a *app) queryCommand() *cobra.Command {
 	valueFlag(&req.From, "from", "find this `value` and those above it")
 	valueFlag(&req.To, "to", "find those below this `value`")
 	boundFlag(cmd.Flags(), &req.AsOf, "as-of", "find them as they were at this `time` or version")
+	found := false
+	cmd.PostRun = func(*cobra.Command, []string) {
+		if !found && !cmd.Flags().Changed("cursor") {
+			a.noteNumber(req.Equals, req.From, req.To)
+		}
+	}
 	return a.listingRecords(cmd, &req.Fields, func(ctx context.Context, c *client.Client, args []string) (recordPages, error) {
 		return func(cursor string, limit uint32) (*recantpb.ScanResponse, error) {
 			req.Index, req.Cursor, req.Limit = args[0], cursor, limit
-			return c.Service().Query(ctx, &req)
+			reply, err := c.Service().Query(ctx, &req)
+			found = found || len(reply.GetRecords()) > 0
+			return reply, err
 		}, nil
 	})
+}
+
+// noteNumber explains an empty answer, since codes such as 10001 are often stored as text.
+func (a *app) noteNumber(values ...[]byte) {
+	for _, value := range values {
+		if jsontext.Value(value).Kind() == '0' {
+			a.notef(`%s was taken as a number. If the field is text, write '"%[1]s"'.`, string(value))
+			return
+		}
+	}
 }
 
 func (a *app) indexCommand() *cobra.Command {

@@ -37,7 +37,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("PORT", strconv.Itoa(port))
 			return err
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "capture": capture, "freeports": freePorts, "synced": synced},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "capture": capture, "certify": certify, "freeports": freePorts, "synced": synced},
 		Condition: func(name string) (bool, error) {
 			if name != "tracing" {
 				return false, errors.New("no such condition")

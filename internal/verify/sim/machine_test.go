@@ -71,6 +71,7 @@ func (m *machine) launch(excused bool) {
 	options := node.Options{
 		Dir: "/", MarkDir: "/", Listen: p.stack.Listen, Dial: w.throughFirewall(p.stack), Crash: p.crash, JustMade: !w.deployed && time.Since(w.began) == 0,
 		Wall:         func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
+		StopNotice:   new(time.Duration(0)),             // no balancer is simulated
 		CPUTime:      func() time.Duration { return 0 }, // a real figure would vary a status's length, and so the heap, between replays
 		Log:          slog.New(slog.NewTextHandler(logWriter{w}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTime})),
 		Store:        store.Options{CacheBytes: 1 << 20, MemoryBytes: w.memoryBytes, BlockBytes: w.blockBytes, SegmentBytes: w.segmentBytes, OpenSegments: cmp.Or(w.openSegments, 8), SettleTime: cmp.Or(w.settleTime, 4*time.Second)},

@@ -104,6 +104,13 @@ export async function now() {
 /** A tag for paths, which encodes what is put in: path`/v1/rollbacks/${id}`. */
 export const path = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
 
+/** As `path`, for one that ends in a key or an actor. Its slashes stay if a browser would not tidy them, as some proxies refuse an encoded one. */
+export function pathToName(parts, ...values) {
+  const segments = values.pop().split('/');
+  const tidy = !segments.some((segment) => ['', '.', '..'].includes(segment));
+  return path(parts, ...values, '') + segments.map(encodeURIComponent).join(tidy ? '/' : '%2F');
+}
+
 /** Lists a rollback's `conflicts`, or their `groups`. The filter goes in the body, as a group's names may be too long for an address. */
 export function askConflicts(id, what, filter, more, options) {
   const given = Object.entries(filter).filter(([, value]) => value !== '' && value !== undefined)

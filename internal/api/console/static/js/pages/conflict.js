@@ -43,7 +43,7 @@ export function conflictPage({ id = '', key = '' }) {
 /** A browser would resolve the keys . and .. in a path. */
 function fetchAbout(id, what, key, params) {
   const dots = key === '.' || key === '..';
-  return api.get(api.path`/v1/rollbacks/${id}/${what}/${dots ? '' : key}`, { key: dots ? key : undefined, limit: 20, ...params });
+  return api.get(api.pathToName`/v1/rollbacks/${id}/${what}/${dots ? '' : key}`, { key: dots ? key : undefined, limit: 20, ...params });
 }
 
 /** status is a promise of the rollback's. onResolved(keys) runs once an attempt here is known to have settled the conflict, with all the keys that it settled. */

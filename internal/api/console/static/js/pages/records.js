@@ -58,7 +58,7 @@ export function recordPage({ key = '', from, order }) {
 /** A plain GET with no mark has no open conflict. Browsers and proxies tidy ".", ".." and "//" out of a path. */
 async function fetchRecord(key, asOf) {
   if (asOf || /(^|\/)\.{0,2}(\/|$)/.test(key)) return (await api.ask('/v1/read', { keys: [key], as_of: asOf })).records[0];
-  const record = await api.get(api.path`/v1/records/${key}`).catch((error) => (error.code === 'not_found' ? error.reply : Promise.reject(error)));
+  const record = await api.get(api.pathToName`/v1/records/${key}`).catch((error) => (error.code === 'not_found' ? error.reply : Promise.reject(error)));
   return { open_conflicts: [], ...record };
 }
 

@@ -12,7 +12,7 @@ function suspended(draw) {
   if (!hasRole('auditor', 'operator')) return undefined;
   const lift = (actor) => dialog({
     title: `Let ${actor} write again?`, verb: 'Lift the suspension', body: field('Reason', 'reason'),
-    act: ({ reason }, send) => send('DELETE', api.path`/v1/suspensions/${actor}`, { reason: reason || undefined }).then(region.reload),
+    act: ({ reason }, send) => send('DELETE', api.pathToName`/v1/suspensions/${actor}`, { reason: reason || undefined }).then(region.reload),
   });
   const liftButton = (actor) => actions(button('Lift…', () => lift(actor), { disabled: whyNotOperator() }));
   const fetchList = async () => (await api.get('/v1/suspensions')).suspensions.filter((s) => s.suspended);

@@ -161,6 +161,7 @@ const (
 	CodeExists          = recantpb.Code_CODE_EXISTS
 	CodeUnchanged       = recantpb.Code_CODE_UNCHANGED
 	CodeVersionMismatch = recantpb.Code_CODE_VERSION_MISMATCH
+	CodeGuardViolated   = recantpb.Code_CODE_GUARD_VIOLATED
 	CodeTooLarge        = recantpb.Code_CODE_TOO_LARGE
 	CodeOverloaded      = recantpb.Code_CODE_OVERLOADED
 	CodeUnavailable     = recantpb.Code_CODE_UNAVAILABLE

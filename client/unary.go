@@ -30,6 +30,8 @@ var mutating = map[string]bool{
 	recantpb.Recant_CreateRollback_FullMethodName:   true,
 	recantpb.Recant_ControlRollback_FullMethodName:  true,
 	recantpb.Recant_SetSuspension_FullMethodName:    true,
+	recantpb.Recant_SetGuard_FullMethodName:         true,
+	recantpb.Recant_DeleteGuard_FullMethodName:      true,
 	recantpb.Recant_DeclarePartition_FullMethodName: true,
 	recantpb.Recant_CreateIndex_FullMethodName:      true,
 	recantpb.Recant_DeleteIndex_FullMethodName:      true,

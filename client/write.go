@@ -351,7 +351,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 
 // remembered reports whether a rejection is one that a leader gives to every attempt at a write.
 func remembered(e *Error) bool {
-	return e.Code == CodeExists || e.Code == CodeNotFound || e.Code == CodeUnchanged || e.Code == CodeActorSuspended
+	return e.Code == CodeExists || e.Code == CodeNotFound || e.Code == CodeUnchanged || e.Code == CodeActorSuspended || e.Code == CodeGuardViolated
 }
 
 func (b *batch) fail(ctx context.Context, i int, e *Error) {

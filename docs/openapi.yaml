@@ -711,6 +711,59 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Partitions"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/guards:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    get:
+      operationId: listGuards
+      tags: [operations]
+      summary: List the guards, with their breaches
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Guards"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/guards/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/after"}]
+    put:
+      operationId: setGuard
+      tags: [operations]
+      summary: Add a guard, or replace the one of that name
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/NewGuard"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Guard"}}}
+        default: {$ref: "#/components/responses/failure"}
+    delete:
+      operationId: deleteGuard
+      tags: [operations]
+      summary: Delete a guard
+      parameters:
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Reason"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeletedGuard"}}}
+        default: {$ref: "#/components/responses/failure"}
+  /v1/guards/try:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: tryGuard
+      tags: [operations]
+      summary: Say which runs a guard would have stopped
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/TryGuard"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/GuardTrial"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/suspensions:
     parameters: [{$ref: "#/components/parameters/after"}]
     get:
@@ -1151,10 +1204,11 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, too_large, overloaded, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, guard_violated, too_large, overloaded, unavailable, outcome_unknown]}
         message: {type: string}
         retry_after_ms: {type: integer, format: int64}
         key: {type: string, description: "In a transaction, the key whose write or check was refused."}
+        guard: {type: string, description: "With guard_violated, the guard's name."}
         version: {$ref: "#/components/schemas/Version"}
     Failure:
       type: object
@@ -1392,6 +1446,87 @@ components:
       properties:
         indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
     DeletedIndex: {type: object}
+    GuardMode: {type: string, enum: [warn, refuse, suspend]}
+    NewGuard:
+      type: object
+      additionalProperties: false
+      required: [prefix]
+      properties:
+        prefix: {type: string, description: An empty one covers every record.}
+        rule: {type: string, description: "In CEL, over before, after, key, actor, run and conditional."}
+        actors: {type: array, items: {type: string}, minItems: 1, maxItems: 100}
+        max_changes_per_run: {type: integer, format: int64, minimum: 1}
+        max_changes_per_hour: {type: integer, format: int64, minimum: 1}
+        mode: {$ref: "#/components/schemas/GuardMode"}
+        reason: {type: string}
+    TryGuard:
+      type: object
+      additionalProperties: false
+      required: [prefix]
+      properties:
+        prefix: {type: string, description: An empty one covers every record.}
+        rule: {type: string, description: "In CEL, over before, after, key, actor, run and conditional."}
+        actors: {type: array, items: {type: string}, minItems: 1, maxItems: 100}
+        max_changes_per_run: {type: integer, format: int64, minimum: 1}
+        max_changes_per_hour: {type: integer, format: int64, minimum: 1}
+        mode: {$ref: "#/components/schemas/GuardMode"}
+        from: {$ref: "#/components/schemas/Bound"}
+        to: {$ref: "#/components/schemas/Bound"}
+    Guard:
+      type: object
+      required: [name, prefix, mode, since]
+      properties:
+        name: {type: string}
+        prefix: {type: string, description: An empty one covers every record.}
+        rule: {type: string, description: "In CEL, over before, after, key, actor, run and conditional."}
+        actors: {type: array, items: {type: string}, minItems: 1, maxItems: 100}
+        max_changes_per_run: {type: integer, format: int64, minimum: 1}
+        max_changes_per_hour: {type: integer, format: int64, minimum: 1}
+        mode: {$ref: "#/components/schemas/GuardMode"}
+        since: {type: string, format: date-time, description: Changes and breaches are counted from then.}
+        breaches: {$ref: "#/components/schemas/GuardBreaches"}
+    GuardBreaches:
+      type: object
+      required: [count]
+      properties:
+        count: {type: integer, format: int64}
+        last: {$ref: "#/components/schemas/GuardBreach"}
+        partial: {type: boolean, description: Some shard did not answer.}
+    GuardBreach:
+      type: object
+      required: [at, key, actor, why, mode]
+      properties:
+        at: {type: string, format: date-time}
+        key: {type: string}
+        actor: {type: string}
+        run: {type: string}
+        why: {type: string}
+        mode: {$ref: "#/components/schemas/GuardMode"}
+    Guards:
+      type: object
+      required: [guards]
+      properties:
+        guards: {type: array, items: {$ref: "#/components/schemas/Guard"}}
+    DeletedGuard: {type: object}
+    GuardTrial:
+      type: object
+      required: [as_of, total, breaches, runs]
+      properties:
+        as_of: {$ref: "#/components/schemas/Version"}
+        total: {type: integer, format: int64}
+        breaches: {type: integer, format: int64}
+        runs: {type: array, items: {$ref: "#/components/schemas/StoppedRun"}}
+        runs_omitted: {type: integer, format: int64}
+    StoppedRun:
+      type: object
+      required: [actor, changes, broke_rule, over_limit]
+      properties:
+        actor: {type: string}
+        run: {type: string}
+        changes: {type: integer, format: int64}
+        broke_rule: {type: integer, format: int64}
+        over_limit: {type: integer, format: int64}
+        first: {$ref: "#/components/schemas/GuardBreach"}
     OnlyFields:
       type: array
       description: Each value holds only these fields, such as address.city, nested as in the record.

@@ -176,3 +176,13 @@ go test ./internal/api/console -run '^$' -bench LargeIncident -benchtime 1x -tim
 | The merge, while another node is killed | 24 s, 24 s |
 
 The long waits are for the nodes, which read every conflict to count them. The page says so and stays usable meanwhile.
+
+## Imports
+
+Rows a second for 50,000 records of about 500 bytes, with the cluster in the same process on three cores of a busy AMD EPYC machine. Each is the mean of
+two runs of `go test ./internal/tools/importer -run '^$' -bench Import -benchtime 6x`, which differed by up to a third.
+
+| | Go client, with no check | JSON Lines | CSV |
+| --- | --- | --- | --- |
+| New records | 64,000 | 40,000 | 28,000 |
+| `--overwrite` | 35,000 | 23,000 | 19,000 |

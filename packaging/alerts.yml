@@ -142,6 +142,10 @@ groups:
         for: 1d
         labels: {severity: ticket}
         annotations: {summary: "Rollback {{ $labels.rollback }} has had open conflicts for a day, and has {{ $value }} now."}
+      - alert: RecantGuardBreached
+        expr: sum by (job, guard, mode) (increase(recant_guard_breaches_total[10m])) > 0
+        labels: {severity: page}
+        annotations: {summary: "Writes have breached the guard {{ $labels.guard }}. `recant guard list` shows whose."}
       - alert: RecantBackupOld
         expr: time() - max by (job) (recant_last_backup_timestamp_seconds) > 26 * 3600
         for: 15m

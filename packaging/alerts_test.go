@@ -83,6 +83,16 @@ func TestAlertsUseMetricsThatANodeHas(t *testing.T) {
 	s.await(`recant_conflicts_open{rollback="`+id+`"}`, 1, 1)
 	s.await("recant_log_sync_seconds_count", 3, 1e9)
 
+	if err := c.SetGuard(ctx, client.Guard{Name: "none", Prefix: "guarded/", Rule: "false", Mode: client.GuardWarn}, ""); err != nil {
+		t.Fatal(err)
+	}
+	const breaches = `recant_guard_breaches_total{guard="none",mode="warn"}`
+	if !strings.Contains(s.scrape(), breaches+" 0") {
+		t.Error("a guard's first breach would be no increase")
+	}
+	must(c.Put(ctx, client.Write{Key: "guarded/k", Value: []byte("1")}))
+	s.await(breaches, 1, 1)
+
 	metrics := s.scrape()
 	names := regexp.MustCompile(`recant_\w+`).FindAllString(string(must(os.ReadFile("alerts.yml"))), -1)
 	if len(names) == 0 {

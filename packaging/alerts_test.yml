@@ -329,3 +329,13 @@ tests:
         exp_alerts:
           - exp_labels: {instance: n1, severity: ticket}
             exp_annotations: {summary: "History on n1 is over an hour late for the archive, and falling further behind."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_guard_breaches_total{instance="n1", guard="ratio", mode="suspend"}', values: '0x20 1x5'}
+      - {series: 'recant_guard_breaches_total{instance="n1", guard="old", mode="warn"}', values: '7x25'}
+    alert_rule_test:
+      - alertname: RecantGuardBreached
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {guard: ratio, mode: suspend, severity: page}
+            exp_annotations: {summary: "Writes have breached the guard ratio. `recant guard list` shows whose."}

@@ -41,7 +41,7 @@ T = TypeVar("T")
 
 _TRANSIENT = {"overloaded", "unavailable", "outcome_unknown"}
 _CODES = _TRANSIENT | {"invalid", "unauthenticated", "forbidden", "actor_suspended", "not_found", "exists", "unchanged",
-                       "version_mismatch", "too_large"}
+                       "version_mismatch", "too_large", "guard_violated"}
 _RACED = {"version_mismatch", "exists"}
 # Half the time for which a node remembers an idempotency key.
 _LONGEST_RETRY_S = 300
@@ -69,7 +69,7 @@ _LOSSES_BEFORE_HOLDING = 3
 _EXACT = Context(traps=[InvalidOperation])
 # The runs whose functions this thread or task is inside. A task or a process that a function starts inherits them, and may outlive them.
 _RUNS: contextvars.ContextVar[tuple[Editor, ...]] = contextvars.ContextVar("recant_runs", default=())
-_READING_POST = re.compile(r"/v1/(read|query|audit(/feed|/summary)?|key-lists|verify|export|recovery/plan|rollbacks/[^/]+/(groups|conflicts))")
+_READING_POST = re.compile(r"/v1/(read|query|audit(/feed|/summary)?|key-lists|guards/try|verify|export|recovery/plan|rollbacks/[^/]+/(groups|conflicts))")
 
 
 class Error(Exception):
@@ -82,6 +82,8 @@ class Error(Exception):
         self.version = version
         #: In a transaction, the key whose write or check was refused.
         self.key: str | None = None
+        #: With the code "guard_violated", the guard's name.
+        self.guard: str | None = None
         #: As in Record, for a deleted one.
         self.open_conflicts: tuple[str, ...] = ()
         #: As in Record, when a record is not found.
@@ -96,7 +98,7 @@ class Error(Exception):
         error = reply["error"]
         made = cls(error["code"], error["message"], reply.get("version", error.get("version")), error.get("retry_after_ms", 0) / 1000)
         made.open_conflicts, made.read_set = tuple(reply.get("open_conflicts", ())), reply.get("read_set")
-        made.key = error.get("key")
+        made.key, made.guard = error.get("key"), error.get("guard")
         return made
 
     def _as_reply(self) -> dict:
@@ -104,8 +106,8 @@ class Error(Exception):
 
     def _after_doubt(self) -> Error:
         """Return what this refusal means when an earlier attempt may have been applied."""
-        # A node looks for a repeat before it compares versions, so only a mismatch rules that out.
-        if self.code in ("version_mismatch", "outcome_unknown"):
+        # A node looks for a repeat before it compares versions or asks guards, so only those rule that out.
+        if self.code in ("version_mismatch", "guard_violated", "outcome_unknown"):
             return self
         return Error("outcome_unknown", f"an attempt may have been applied, and a later one failed with {self}")
 
@@ -327,6 +329,10 @@ def _enclosing_runs() -> tuple[Editor, ...]:
 
 def _index_path(name: str) -> str:
     return "/v1/indexes/" + urllib.parse.quote(name, safe="")
+
+
+def _guard_path(name: str) -> str:
+    return "/v1/guards/" + urllib.parse.quote(name, safe="")
 
 
 def _only_part(key: str) -> Error:
@@ -669,6 +675,22 @@ class Client:
     def delete_index(self, name: str, *, reason: str | None = None) -> None:
         """Delete an index."""
         self.call("DELETE", _index_path(name), {"reason": reason})
+
+    def set_guard(self, name: str, prefix: str, *, actors: Iterable[str] | None = None, **options: Any) -> dict:
+        """Add or replace a guard. It takes rule, max_changes_per_run, max_changes_per_hour, mode and reason."""
+        return self.call("PUT", _guard_path(name), {"prefix": prefix, "actors": _names(actors), **_fields(options)})
+
+    def guards(self) -> list[dict]:
+        """Return the guards, with their breaches for an auditor or an operator."""
+        return self.call("GET", "/v1/guards")["guards"]
+
+    def delete_guard(self, name: str, *, reason: str | None = None) -> None:
+        """Delete a guard."""
+        self.call("DELETE", _guard_path(name), {"reason": reason})
+
+    def try_guard(self, prefix: str, *, actors: Iterable[str] | None = None, **options: Any) -> dict:
+        """Return which runs a guard would have stopped. It takes from_ and to, and what set_guard does."""
+        return self.call("POST", "/v1/guards/try", {"prefix": prefix, "actors": _names(actors), **_fields(options)}, changes=False)
 
     @staticmethod
     def _pages(fetch: Callable[..., Snapshot], name: str, **options: Any) -> Iterator[Snapshot]:

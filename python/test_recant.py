@@ -204,6 +204,19 @@ class Calm(WithClient):
         self.client.delete_index("due")
         self.assertEqual(self.client.indexes(), [])
 
+    def test_a_guard_refuses_by_name(self) -> None:
+        self.client.put("guarded/1", {"cents": -1})
+        self.assertEqual(self.client.try_guard("guarded/", rule="after.cents >= 0")["breaches"], 1)
+        with self.assertRaisesRegex(recant.Error, "is empty"):
+            self.client.set_guard("cents", "guarded/", rule="after.cents >= 0", actors=[])
+        self.client.set_guard("cents", "guarded/", rule="after.cents >= 0")
+        with self.assertRaises(recant.Error) as refused:
+            self.client.put("guarded/2", {"cents": -1})
+        self.assertEqual((refused.exception.code, refused.exception.guard), ("guard_violated", "cents"))
+        self.assertEqual(self.client.guards()[0]["breaches"]["count"], 1)
+        self.client.delete_guard("cents")
+        self.client.put("guarded/2", {"cents": -1})
+
     def test_an_edit_declares_just_the_range_that_it_scanned(self):
         self.client.write({"op": "put", "key": f"range/{i}", "value": i} for i in range(6))
         self.client.edit(lambda edit: edit.put("ranged", [record.value for record in edit.scan("range/", after="range/1", through="range/35")]))

@@ -51,6 +51,10 @@ const (
 	Recant_ListSkips_FullMethodName         = "/recant.v1.Recant/ListSkips"
 	Recant_GetSecondOperator_FullMethodName = "/recant.v1.Recant/GetSecondOperator"
 	Recant_SetSecondOperator_FullMethodName = "/recant.v1.Recant/SetSecondOperator"
+	Recant_SetGuard_FullMethodName          = "/recant.v1.Recant/SetGuard"
+	Recant_ListGuards_FullMethodName        = "/recant.v1.Recant/ListGuards"
+	Recant_DeleteGuard_FullMethodName       = "/recant.v1.Recant/DeleteGuard"
+	Recant_TryGuard_FullMethodName          = "/recant.v1.Recant/TryGuard"
 	Recant_SetSuspension_FullMethodName     = "/recant.v1.Recant/SetSuspension"
 	Recant_ListSuspensions_FullMethodName   = "/recant.v1.Recant/ListSuspensions"
 	Recant_IssueToken_FullMethodName        = "/recant.v1.Recant/IssueToken"
@@ -126,6 +130,12 @@ type RecantClient interface {
 	ListSkips(ctx context.Context, in *ListSkipsRequest, opts ...grpc.CallOption) (*ListSkipsResponse, error)
 	GetSecondOperator(ctx context.Context, in *GetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
 	SetSecondOperator(ctx context.Context, in *SetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
+	// SetGuard adds a guard or replaces the one of that name, and returns once it holds in every shard.
+	SetGuard(ctx context.Context, in *SetGuardRequest, opts ...grpc.CallOption) (*Guard, error)
+	ListGuards(ctx context.Context, in *ListGuardsRequest, opts ...grpc.CallOption) (*GuardList, error)
+	DeleteGuard(ctx context.Context, in *DeleteGuardRequest, opts ...grpc.CallOption) (*DeleteGuardResponse, error)
+	// TryGuard says which runs a guard would have stopped. It writes nothing.
+	TryGuard(ctx context.Context, in *TryGuardRequest, opts ...grpc.CallOption) (*GuardTrial, error)
 	SetSuspension(ctx context.Context, in *SetSuspensionRequest, opts ...grpc.CallOption) (*Suspension, error)
 	ListSuspensions(ctx context.Context, in *ListSuspensionsRequest, opts ...grpc.CallOption) (*ListSuspensionsResponse, error)
 	IssueToken(ctx context.Context, in *IssueTokenRequest, opts ...grpc.CallOption) (*IssueTokenResponse, error)
@@ -488,6 +498,46 @@ func (c *recantClient) SetSecondOperator(ctx context.Context, in *SetSecondOpera
 	return out, nil
 }
 
+func (c *recantClient) SetGuard(ctx context.Context, in *SetGuardRequest, opts ...grpc.CallOption) (*Guard, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Guard)
+	err := c.cc.Invoke(ctx, Recant_SetGuard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) ListGuards(ctx context.Context, in *ListGuardsRequest, opts ...grpc.CallOption) (*GuardList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GuardList)
+	err := c.cc.Invoke(ctx, Recant_ListGuards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) DeleteGuard(ctx context.Context, in *DeleteGuardRequest, opts ...grpc.CallOption) (*DeleteGuardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteGuardResponse)
+	err := c.cc.Invoke(ctx, Recant_DeleteGuard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recantClient) TryGuard(ctx context.Context, in *TryGuardRequest, opts ...grpc.CallOption) (*GuardTrial, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GuardTrial)
+	err := c.cc.Invoke(ctx, Recant_TryGuard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recantClient) SetSuspension(ctx context.Context, in *SetSuspensionRequest, opts ...grpc.CallOption) (*Suspension, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Suspension)
@@ -732,6 +782,12 @@ type RecantServer interface {
 	ListSkips(context.Context, *ListSkipsRequest) (*ListSkipsResponse, error)
 	GetSecondOperator(context.Context, *GetSecondOperatorRequest) (*SecondOperator, error)
 	SetSecondOperator(context.Context, *SetSecondOperatorRequest) (*SecondOperator, error)
+	// SetGuard adds a guard or replaces the one of that name, and returns once it holds in every shard.
+	SetGuard(context.Context, *SetGuardRequest) (*Guard, error)
+	ListGuards(context.Context, *ListGuardsRequest) (*GuardList, error)
+	DeleteGuard(context.Context, *DeleteGuardRequest) (*DeleteGuardResponse, error)
+	// TryGuard says which runs a guard would have stopped. It writes nothing.
+	TryGuard(context.Context, *TryGuardRequest) (*GuardTrial, error)
 	SetSuspension(context.Context, *SetSuspensionRequest) (*Suspension, error)
 	ListSuspensions(context.Context, *ListSuspensionsRequest) (*ListSuspensionsResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
@@ -866,6 +922,18 @@ func (UnimplementedRecantServer) GetSecondOperator(context.Context, *GetSecondOp
 }
 func (UnimplementedRecantServer) SetSecondOperator(context.Context, *SetSecondOperatorRequest) (*SecondOperator, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSecondOperator not implemented")
+}
+func (UnimplementedRecantServer) SetGuard(context.Context, *SetGuardRequest) (*Guard, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetGuard not implemented")
+}
+func (UnimplementedRecantServer) ListGuards(context.Context, *ListGuardsRequest) (*GuardList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListGuards not implemented")
+}
+func (UnimplementedRecantServer) DeleteGuard(context.Context, *DeleteGuardRequest) (*DeleteGuardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteGuard not implemented")
+}
+func (UnimplementedRecantServer) TryGuard(context.Context, *TryGuardRequest) (*GuardTrial, error) {
+	return nil, status.Error(codes.Unimplemented, "method TryGuard not implemented")
 }
 func (UnimplementedRecantServer) SetSuspension(context.Context, *SetSuspensionRequest) (*Suspension, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSuspension not implemented")
@@ -1510,6 +1578,78 @@ func _Recant_SetSecondOperator_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_SetGuard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetGuardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).SetGuard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_SetGuard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).SetGuard(ctx, req.(*SetGuardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_ListGuards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListGuardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).ListGuards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_ListGuards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).ListGuards(ctx, req.(*ListGuardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_DeleteGuard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteGuardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).DeleteGuard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_DeleteGuard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).DeleteGuard(ctx, req.(*DeleteGuardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Recant_TryGuard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TryGuardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).TryGuard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_TryGuard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).TryGuard(ctx, req.(*TryGuardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recant_SetSuspension_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetSuspensionRequest)
 	if err := dec(in); err != nil {
@@ -1982,6 +2122,22 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetSecondOperator",
 			Handler:    _Recant_SetSecondOperator_Handler,
+		},
+		{
+			MethodName: "SetGuard",
+			Handler:    _Recant_SetGuard_Handler,
+		},
+		{
+			MethodName: "ListGuards",
+			Handler:    _Recant_ListGuards_Handler,
+		},
+		{
+			MethodName: "DeleteGuard",
+			Handler:    _Recant_DeleteGuard_Handler,
+		},
+		{
+			MethodName: "TryGuard",
+			Handler:    _Recant_TryGuard_Handler,
 		},
 		{
 			MethodName: "SetSuspension",

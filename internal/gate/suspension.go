@@ -22,13 +22,20 @@ func (g *Gate) checkSuspension(by author) (*recantpb.Error, error) {
 			return nil, err
 		} else if len(row) > 0 && row[0] == 1 {
 			return Suspended(name), nil
+		} else if row == nil { // one whose suspension is owed has a row
+			continue
+		}
+		if owed, err := g.owes(name); err != nil {
+			return nil, err
+		} else if owed {
+			return Suspended(name), nil
 		}
 	}
 	g.allowed = by
 	return nil, nil
 }
 
-// MayHaveRefused reports whether Admit could ever have refused an author. If not, an earlier attempt at a write met only its conditions.
+// MayHaveRefused reports whether the gate could ever have refused an author. If not, an earlier attempt at a write met only its conditions.
 func (g *Gate) MayHaveRefused(actor, via string) bool {
 	by := author{actor, via}
 	if by == g.neverSuspended {
@@ -43,7 +50,7 @@ func (g *Gate) MayHaveRefused(actor, via string) bool {
 	return false
 }
 
-// suspensionOf returns nil for a name that was never suspended.
+// suspensionOf returns nil for a name that was never suspended, and that no guard has refused in this group.
 func (g *Gate) suspensionOf(name string) ([]byte, error) {
 	if name == "" { // that row says whether the group is read-only
 		return nil, nil

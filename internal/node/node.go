@@ -23,6 +23,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
+	"github.com/harbor-mutual/recant/internal/guard"
 	"github.com/harbor-mutual/recant/internal/query"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/recovery/epoch"
@@ -234,6 +235,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.AddRecordStep(n.signIn.Repair)
+	rollbacks.repairs.AddRecordStep(guard.Repair, store.GuardsState)
 	rollbacks.repairs.AddStep(n.control.RepairPartitions, store.PartitionsState)
 	rollbacks.repairs.AddStep(query.Repair, store.CatalogState)
 	if err := rollbacks.repairs.CheckSteps(); err != nil {
@@ -243,12 +245,15 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.conflicts = rollbacks.indexes
 	registerMarkMetrics(n.metrics, n.conflicts)
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
+	guards := guard.New(guard.Deps{
+		Router: n.router, Host: n.host, Budget: background, System: rollbacks.system, Terms: rollbacks.terms, Suspensions: rollbacks.Suspensions, Registry: n.metrics,
+	})
 	replayer := &orders.Replayer{Layout: n.host.Layout, Signer: n.tokens, SignIn: n.signIn, Records: recs, System: rollbacks.system, Suspensions: rollbacks.Suspensions}
 	n.keeper.Replay = replayer.Replay
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.Survey), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper,
-		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Audits: audit.New(n.router, background),
+		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
 		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 	})

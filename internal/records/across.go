@@ -203,6 +203,8 @@ func (j *acrossJudge) Decide(encoded []byte, members []*txn.Member, vote *txn.Vo
 	}
 	if refusal = cmp.Or(vote.Refusal, checkSize(int(vote.Bytes), h.writes, change.AppendRefs(nil, vote.Reads))); refusal == nil {
 		at, err = commit()
+	} else {
+		err = j.gate.NoteOutcome(refusal)
 	}
 	if err == nil && h.request != 0 && (refusal == nil || FinalRefusal(refusal) != nil && !lacksRole(refusal)) {
 		err = j.outcomes.Add(anchor, h.request, Outcome{Version: at, Refusal: refusal, Body: h.body})

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -80,6 +81,9 @@ func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recan
 	if unfit != nil {
 		return 0, unfit, nil
 	}
+	if breach, err := j.gate.AdmitValues(j.proposalOf(write, j.delta)); breach != nil || err != nil {
+		return 0, breach, cmp.Or(err, j.gate.NoteOutcome(breach))
+	}
 
 	c := j.changeOf(write, digest)
 	if err := j.append(c, write); err != nil {
@@ -114,6 +118,22 @@ func scansOf(write *recantpb.Write) (scans []change.Scan) {
 func (j *judge) admit(write *recantpb.Write) (*recantpb.Error, error) {
 	actor, via := actorAndVia(j.subject, write)
 	return j.gate.Admit(gate.Proposal{Op: change.Op(write.Op), Key: write.Key, Actor: actor, Via: via})
+}
+
+// proposalOf returns what guards judge of a write that suits its record. edit is what weigh has found.
+func (j *judge) proposalOf(write *recantpb.Write, edit delta.Delta) gate.Proposal {
+	actor, via := actorAndVia(j.subject, write)
+	p := gate.Proposal{
+		Op: change.Op(write.Op), Key: write.Key, Actor: actor, Via: via, Run: write.Run,
+		Conditional: !write.Overwrite && !write.Unconditional, Value: write.Value,
+	}
+	if write.Op == recantpb.Op_OP_PATCH {
+		p.Value, p.Edit, p.Edits = nil, edit, true
+	}
+	if write.Finding.GetSettles() {
+		p.Op, p.Own, p.Onset = change.Resolve, true, hlc.Timestamp(write.Finding.Onset)
+	}
+	return p
 }
 
 // weigh returns why a write does not suit its key's head, or else finds its delta. It keeps none of the head's value.
@@ -219,6 +239,9 @@ func (j *judge) append(c *change.Change, write *recantpb.Write) error {
 }
 
 func (j *judge) appendContent(c *change.Change, write *recantpb.Write) error {
+	if c.Op == change.Resolve {
+		j.gate.NextIsOwn(hlc.Timestamp(write.Finding.Onset))
+	}
 	switch {
 	case write.Op == recantpb.Op_OP_PATCH:
 		return j.gate.AppendEdit(c, j.delta)

@@ -138,7 +138,7 @@ func isFirstSinceDate(write *recantpb.Write, head, version hlc.Timestamp) bool {
 }
 
 // isFirstAttempt reports whether a write can have had no other outcome than it gets now. That is so if its
-// record is still as the write expects, unless a suspension has come and gone.
+// record is still as the write expects, unless the gate has refused it before.
 func (j *judge) isFirstAttempt(write *recantpb.Write, head hlc.Timestamp) bool {
 	return head == hlc.Timestamp(write.IfVersion) && (head != 0 || write.Op == recantpb.Op_OP_PUT) && !j.mayHaveBeenRefused(write)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/footprint"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/delta"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -138,13 +139,20 @@ func (j *judge) refusalOf(t *recantpb.TransactRequest, all *weighed) (*recantpb.
 			return rejection.ForKey(write.Key), nil
 		}
 	}
-	return all.unfit, nil
+	if all.unfit != nil {
+		return all.unfit, nil
+	}
+	breach, err := j.gate.AdmitEach(len(t.Writes), func(i int) gate.Proposal { return j.proposalOf(t.Writes[i], all.members[i].delta) })
+	if breach != nil {
+		breach.Key = breach.Breach.Key
+	}
+	return breach, err
 }
 
 // decideAll applies or rejects a transaction that has been weighed, and returns its commit time.
 func (j *judge) decideAll(t *recantpb.TransactRequest, all *weighed, shard uint32, digest change.Digest) (hlc.Timestamp, *recantpb.Error, error) {
 	if refusal, err := j.refusalOf(t, all); refusal != nil || err != nil {
-		return 0, refusal, err
+		return 0, refusal, cmp.Or(err, j.gate.NoteOutcome(refusal))
 	}
 	// No member may raise the versions by itself, as they must follow each other.
 	for _, read := range t.Reads {

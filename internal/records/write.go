@@ -303,7 +303,7 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 			err := s.judgeItem(r, j, req, i, &results[i])
 			if stuck := store.Stuck(err); stuck != nil {
 				results[i].Error, j.previous = stuck, 0
-			} else if i > 0 && store.IsLocked(err) {
+			} else if i > 0 && (store.IsLocked(err) || store.IsHeld(err)) {
 				break // the next round waits for it
 			} else if err != nil {
 				return err

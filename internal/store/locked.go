@@ -119,10 +119,13 @@ func IsLocked(err error) bool {
 	return is
 }
 
-// Stuck returns nil, unless an error is that of CheckUnlocked and its lock is too old to wait for.
+// Stuck returns nil, unless an error is that of CheckUnlocked and its lock is too old to wait for, or is a Hold with no end.
 func Stuck(err error) *recantpb.Error {
 	if l, is := errors.AsType[locked](err); is {
 		return l.keeper.Stuck(l.key)
+	}
+	if h, is := errors.AsType[*Hold](err); is && h.Until == nil {
+		return h.Why
 	}
 	return nil
 }

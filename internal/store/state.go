@@ -37,6 +37,20 @@ var (
 		Name: "index catalog", Table: Suspensions, Only: []string{CatalogRow},
 		Split: ToEveryChild, Backup: LeftOut, Restore: MadeAnew, Recovery: Repaired,
 	})
+	// GuardsState is kept, so that a restored cluster's first write is judged.
+	GuardsState = declare(State{
+		Name: "guards", Table: Suspensions, Only: []string{GuardsRow, GuardsVersionRow},
+		Split: ToEveryChild, Backup: Kept, Restore: Loaded, Recovery: Repaired,
+	})
+	OwedSuspensionsState = declare(State{
+		Name: "owed suspensions", Table: Suspensions, Only: []string{OwedSuspensionsRow},
+		Split: ToEveryChild, Backup: Kept, Restore: Loaded, Recovery: WithTheLog,
+	})
+	// GuardCountsState is only ever added up over all groups, so each row goes to just one child.
+	GuardCountsState = declare(State{
+		Name: "guards' counts", Table: GuardCounts, Large: true, divide: DivideByKey(keyOfGuardCount),
+		Split: Divided, Backup: Kept, Restore: Loaded, Recovery: WithTheLog,
+	})
 	RollbacksState = declare(State{
 		Name: "rollbacks", Table: Rollbacks, Large: true,
 		Split: DividedByOwner, Backup: Kept, Restore: Loaded, Recovery: Repaired,

@@ -131,7 +131,7 @@ func (u unfetched) fetch() error {
 // Delayed reports whether a fragment has failed for something that Fetching waits for.
 func Delayed(err error) bool {
 	_, lacking := errors.AsType[unfetched](err)
-	return lacking || IsLocked(err)
+	return lacking || IsLocked(err) || IsHeld(err)
 }
 
 // Fetching runs a fragment until it has any archived history that it needs, as one that reverts an old change may, and finds
@@ -151,6 +151,8 @@ func Fetching(ctx context.Context, transact func() error) error {
 			if _, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}}, 0); ctx.Err() == nil {
 				continue // if the key has become stuck, a batch can now fail that item alone
 			}
+		} else if h, held := errors.AsType[*Hold](err); held {
+			err = h.await(ctx)
 		} else if u, lacking := errors.AsType[unfetched](err); lacking {
 			defer u.writer.fetched.want(u.id)()
 			err = u.fetch()

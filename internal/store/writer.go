@@ -45,6 +45,9 @@ type Writer struct {
 	// fetched has its own lock, as it is filled from outside the transactions.
 	fetched fetchedRecords
 
+	// Gatekeeper is package gate's memory for the term.
+	Gatekeeper any
+
 	appender
 	packer  fragmentPacker
 	indexer fieldIndexer

@@ -33,7 +33,9 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 				f.checkPlace = func(key string) error { return h.router.CheckWritable(r, w, key) }
 				for began = true; len(answers) < len(steps) && w.HasTimeAfter(len(answers)); {
 					answer, err := f.take(steps[len(answers)], dropped[len(answers)])
-					if err != nil {
+					if len(answers) > 0 && store.IsHeld(err) {
+						break // the next round waits for it
+					} else if err != nil {
 						failedAt = len(answers)
 						return err
 					}

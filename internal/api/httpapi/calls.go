@@ -58,6 +58,10 @@ func (h *handler) calls() []route {
 		bind(h, post, "/v1/backups/finish", fromBody(maxBodyBytes, apijson.DecodeFinishBackup), s.FinishBackup),
 		bind(h, put, "/v1/backups/read-only", fromBody(maxBodyBytes, apijson.DecodeSetReadOnly), s.SetReadOnly),
 
+		bind(h, get, "/v1/guards", noInput[recantpb.ListGuardsRequest], s.ListGuards),
+		bind(h, put, "/v1/guards/{id}", setGuardRequest, s.SetGuard),
+		bind(h, del, "/v1/guards/{id}", deleteGuardRequest, s.DeleteGuard),
+		bind(h, post, "/v1/guards/try", fromBody(maxBodyBytes, apijson.DecodeTryGuard), s.TryGuard),
 		bind(h, get, "/v1/suspensions", noInput[recantpb.ListSuspensionsRequest], s.ListSuspensions),
 		bind(h, put, "/v1/suspensions/{name...}", suspensionRequest(true), s.SetSuspension),
 		bind(h, del, "/v1/suspensions/{name...}", suspensionRequest(false), s.SetSuspension),

@@ -135,6 +135,11 @@ func visitOperations(t *tour) {
 	t.call(`PUT /v1/records/sum {"value":3,"read_sets":[%q]}`, t.call(`POST /v1/query {"index":"balances","from":1,"limit":1}`)["read_set"])
 	t.call(`POST /v1/audit {"keys":["sum"]}`)
 	t.call("DELETE /v1/indexes/balances")
+	t.call(`POST /v1/guards/try {"prefix":"account/","rule":"false","max_changes_per_run":5,"from":"2020-01-01T00:00:00Z"}`)
+	t.call(`PUT /v1/guards/none {"prefix":"guarded","rule":"false","actors":["admin"],"max_changes_per_run":5,"max_changes_per_hour":9,"mode":"warn","reason":"to see"}`)
+	t.call(`PUT /v1/records/guarded1 {"value":1,"run":"r"}`)
+	t.call("GET /v1/guards")
+	t.call("DELETE /v1/guards/none")
 	t.call(`POST /v1/audit {"prefix":"account/"}`)
 	t.call("DELETE /v1/suspensions/job")
 	if vouched := t.call("POST /v1/nodes/n3/vouch")["nodes"]; fmt.Sprint(vouched) != "[n3]" {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -26,6 +27,9 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 		routes := s.deps.Router.Routes()
 		routes.Partitions = c.partitionsInReach(routes.Partitions)
 		routes.CallerPrefixes = c.claims.Prefixes
+		if s.deps.Router.Layout().Has(format.Guards) {
+			routes.CallerSubject, routes.CallerActor = c.claims.Subject, c.actor
+		}
 		for _, role := range c.claims.Roles {
 			routes.CallerRoles = append(routes.CallerRoles, string(role))
 		}

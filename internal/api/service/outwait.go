@@ -52,7 +52,7 @@ func (s *Service) newestShown(resp any, failure *recantpb.Error) (newest hlc.Tim
 func (s *Service) judgedAt(failure *recantpb.Error) hlc.Timestamp {
 	switch failure.GetCode() {
 	case recantpb.Code_CODE_EXISTS, recantpb.Code_CODE_NOT_FOUND, recantpb.Code_CODE_UNCHANGED,
-		recantpb.Code_CODE_VERSION_MISMATCH, recantpb.Code_CODE_ACTOR_SUSPENDED:
+		recantpb.Code_CODE_VERSION_MISMATCH, recantpb.Code_CODE_ACTOR_SUSPENDED, recantpb.Code_CODE_GUARD_VIOLATED:
 		return s.deps.Clock.Latest()
 	default:
 		return 0

@@ -42,7 +42,7 @@ func (l live) resolveAccess(id string) []access {
 // after the caller has been let in.
 func (a access) onceAdmitted() string {
 	switch {
-	case strings.HasSuffix(a.http, "/indexes/none"):
+	case strings.HasSuffix(a.http, "/indexes/none"), strings.HasSuffix(a.http, "/guards/none"):
 		return "not_found"
 	case strings.Contains(a.http, "/resolve "):
 		return "version_mismatch"

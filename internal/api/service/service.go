@@ -18,6 +18,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/guard"
 	"github.com/harbor-mutual/recant/internal/query"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
@@ -32,6 +33,7 @@ type Deps struct {
 	Router     Router
 	Records    Records
 	Indexes    *query.Indexes
+	Guards     *guard.Guards
 	Audits     Audits
 	Rollbacks  Rollbacks
 	Cluster    Cluster
@@ -168,6 +170,9 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 		}
 	}
 	failure := recantpb.AsError(err, unexplained)
+	if r.changes {
+		s.awaitSuspensions(ctx, resp, failure)
+	}
 	if !r.unordered {
 		if err := s.deps.Clock.Outwait(ctx, s.newestShown(resp, failure)); err != nil && !r.mendsCluster() {
 			failure = unconfirmed(err, unexplained)

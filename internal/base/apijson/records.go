@@ -62,7 +62,8 @@ func errorForm(e *recantpb.Error) any {
 		RetryAfterMs uint32  `json:"retry_after_ms,omitzero"`
 		Version      version `json:"version,omitzero"`
 		Key          string  `json:"key,omitzero"`
-	}{e.Code.Name(), e.Message, e.RetryAfterMs, version(e.Version), e.Key}
+		Guard        string  `json:"guard,omitzero"`
+	}{e.Code.Name(), e.Message, e.RetryAfterMs, version(e.Version), e.Key, e.Guard}
 }
 
 type ref struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -117,6 +118,8 @@ func (x *examiner) examine(e *pb.Examined) error {
 	if x.req.GetPurpose() == pb.ExamineRequest_WRITE {
 		if e.Draft, err = x.BareDraft(c); err != nil {
 			return err
+		} else if x.Group.Format().Has(format.Guards) {
+			e.Draft.Onset = uint64(c.Onset)
 		}
 	}
 	if x.membersLeft -= len(taken.Members); taken.More || x.membersLeft < 0 || x.bytesLeft < 0 {

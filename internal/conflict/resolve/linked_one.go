@@ -57,7 +57,7 @@ func (s *Resolver) linkedSet(ctx context.Context, req *pb.ResolveOneRequest, sco
 		if err != nil {
 			return nil, err
 		}
-		own.NoMerge, own.Draft = "", &pb.Draft{Replaces: own.GetHead(), Value: asked.GetValue(), Reads: kept[0].GetDraft().GetReads()}
+		own.NoMerge, own.Draft = "", &pb.Draft{Replaces: own.GetHead(), Value: asked.GetValue(), Reads: kept[0].GetDraft().GetReads(), Onset: s.onsetOf(detail, hlc.Timestamp(own.GetHead()))}
 	}
 	return set, checkSet(set, asked, action, ended, within)
 }

@@ -61,7 +61,7 @@ func (s *Resolver) Resolve(ctx context.Context, by records.Author, req *recantpb
 		err = result.Err
 	}
 	var resp *pb.Stamp
-	if one.Refusal = records.FinalRefusal(err); err == nil || one.Refusal != nil && (doubted || by.IdempotencyKey != "") {
+	if one.Refusal = records.FinalRefusal(err); err == nil || one.Refusal != nil && (doubted || by.IdempotencyKey != "" || one.Refusal.Breach != nil) {
 		resp, err = s.resolve.CallFor(ctx, req.GetKey(), one)
 	} else {
 		err = system.BeforeWriting(err)
@@ -142,7 +142,11 @@ func (s *Resolver) handleResolve(ctx context.Context, r *replica.Replica, req *p
 			moved = graver
 		}
 		if refusal = cmp.Or(moved, refusal); refusal != nil || err != nil {
-			return err
+			return cmp.Or(err, gate.Of(w).NoteOutcome(req.GetRefusal()))
+		}
+		if breach, err := planned.admit(w, by); breach != nil || err != nil {
+			refusal = breach
+			return cmp.Or(err, gate.Of(w).NoteOutcome(breach))
 		}
 		w.Raise(hlc.Timestamp(max(by.GetAfter(), req.GetDetail().GetAsOf())))
 		c := planned.change(change.Change{Rollback: asked.GetId(), Actor: by.GetActor(), Via: by.GetVia(), Reason: asked.GetReason(), Request: request})
@@ -258,6 +262,9 @@ func (s *Resolver) planResolve(ctx context.Context, r *replica.Replica, req *pb.
 	if noMerge != "" {
 		return nil, errNoMerge(key, noMerge)
 	}
+	if asked.GetAction() == setValue {
+		draft.Onset = s.onsetOf(detail, head)
+	}
 	return &resolve{key: key, Draft: draft}, nil
 }
 
@@ -308,7 +315,11 @@ func (r *resolve) write(w *store.Writer, c *change.Change) error {
 	if content.Delta = r.GetDelta(); content.Delta == nil && r.GetHasDelta() {
 		content.Delta = delta.Delta{}
 	}
-	err := gate.Of(w).Append(c, content)
+	g := gate.Of(w)
+	if r.GetOnset() != 0 {
+		g.NextIsOwn(hlc.Timestamp(r.GetOnset()))
+	}
+	err := g.Append(c, content)
 	if err == nil && r.GetReadsOnLine() && !table.AsBeforeFormat4 {
 		table.NoteResolveOnLine(w, c, hlc.Timestamp(r.GetSameAs()))
 	} else if err == nil {

@@ -72,6 +72,9 @@ func (j *settlementJudge) Weigh(header []byte, members []*txn.Member, vote *txn.
 		if err = cmp.Or(err, headErr, strict.Unmarshal(m.Body, &d)); refusal == nil && uint64(head) != d.GetReplaces() {
 			refusal = errMoved(m.Key)
 		}
+		if refusal == nil && err == nil {
+			refusal, err = (&resolve{key: m.Key, Draft: &d}).admit(j.w, s.GetAuthor())
+		}
 	}
 	vote.Refusal = cmp.Or(vote.Refusal, refusal)
 	return err

@@ -105,7 +105,7 @@ func (x *examination) giveFindings(ctx context.Context, unit []*recantpb.Write) 
 	settles := slices.ContainsFunc(unit, func(w *recantpb.Write) bool { return x.keys[w.Key].GetConflict() != nil })
 	for _, w := range unit {
 		e := x.keys[w.Key]
-		w.Finding = &recantpb.ConflictFinding{Head: e.GetHead(), Settles: settles, Reads: olderReads(e.GetDraft())}
+		w.Finding = &recantpb.ConflictFinding{Head: e.GetHead(), Settles: settles, Reads: olderReads(e.GetDraft()), Onset: e.GetDraft().GetOnset()}
 		if e.GetConflict() == nil && !x.mayWrite {
 			w.Finding.Refusal = recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "rollback %s has no open conflict on %.100q, and any other write needs the writer role", w.Resolves, w.Key)
 		} else if w.Finding.Refusal, err = x.checkWhole(ctx, e, unit); err != nil {

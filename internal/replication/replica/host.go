@@ -66,6 +66,9 @@ type Companion interface {
 
 // Host runs all of a node's replicas.
 type Host struct {
+	// Equip, if it is set before Run, is given each term's Writer before its first use, and a context that ends with the term. It must not wait.
+	Equip func(context.Context, *Replica, *store.Writer)
+
 	Config
 	// FencedSources may be set before Run.
 	FencedSources FencedSources

@@ -1422,8 +1422,10 @@ type Draft struct {
 	LostActors []string `protobuf:"bytes,8,rep,name=lost_actors,json=lostActors,proto3" json:"lost_actors,omitempty"`
 	LostFields []string `protobuf:"bytes,9,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty"`
 	// From format 4: all the reads are on the line that it replaces. same_as is then the oldest of them that has its value, if any has.
-	ReadsOnLine   bool   `protobuf:"varint,10,opt,name=reads_on_line,json=readsOnLine,proto3" json:"reads_on_line,omitempty"`
-	SameAs        uint64 `protobuf:"fixed64,11,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"`
+	ReadsOnLine bool   `protobuf:"varint,10,opt,name=reads_on_line,json=readsOnLine,proto3" json:"reads_on_line,omitempty"`
+	SameAs      uint64 `protobuf:"fixed64,11,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"`
+	// From format 5, only where the caller gives the value, which guards then judge: the key's first bad version.
+	Onset         uint64 `protobuf:"fixed64,20,opt,name=onset,proto3" json:"onset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,6 +1533,13 @@ func (x *Draft) GetReadsOnLine() bool {
 func (x *Draft) GetSameAs() uint64 {
 	if x != nil {
 		return x.SameAs
+	}
+	return 0
+}
+
+func (x *Draft) GetOnset() uint64 {
+	if x != nil {
+		return x.Onset
 	}
 	return 0
 }
@@ -1757,7 +1766,7 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\vindex_bytes\x18  \x01(\rR\n" +
 	"indexBytes\"@\n" +
 	"\x0fExamineResponse\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.recant.rollback.ExaminedR\x04keys\"\xb1\x02\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.recant.rollback.ExaminedR\x04keys\"\xc7\x02\n" +
 	"\x05Draft\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x06R\breplaces\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -1772,7 +1781,8 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"lostFields\x12\"\n" +
 	"\rreads_on_line\x18\n" +
 	" \x01(\bR\vreadsOnLine\x12\x17\n" +
-	"\asame_as\x18\v \x01(\x06R\x06sameAs\"\xed\x01\n" +
+	"\asame_as\x18\v \x01(\x06R\x06sameAs\x12\x14\n" +
+	"\x05onset\x18\x14 \x01(\x06R\x05onset\"\xed\x01\n" +
 	"\n" +
 	"Settlement\x12\x1a\n" +
 	"\brollback\x18\x01 \x01(\tR\brollback\x12/\n" +

@@ -78,7 +78,9 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 			row.failDeleted()
 		// A creation that was sent to a live record would go through if someone deleted that first.
 		case o.DryRun, row.createsOnly() && row.found.Value != nil:
-			row.settle(row.foresee())
+			if row.settle(row.foresee()); row.pending() && o.guards != nil {
+				row.Err = o.guards.foresee(row)
+			}
 		default:
 			row.Write.IfNew = row.createsOnly() && !o.Recreate // it may be created and deleted before the write arrives
 		}

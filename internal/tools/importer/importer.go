@@ -39,6 +39,8 @@ type Options struct {
 	Checked func(rows int)
 
 	grant service.Grant
+	// guards is nil unless this pass is a dry run.
+	guards *guards
 	// replayChecked says that every row of a replay has passed. The records may from then on be of its own making.
 	replayChecked bool
 }
@@ -95,6 +97,12 @@ func (o Options) check(ctx context.Context, c *client.Client, file *intake.File,
 func (o Options) pass(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error], report func([]Outcome)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if o.DryRun {
+		var err error
+		if o.guards, err = askGuards(ctx, c); err != nil {
+			return err
+		}
+	}
 	inFlight := batchesInFlight
 	if o.Replay && !o.DryRun {
 		inFlight = 1

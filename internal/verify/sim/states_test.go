@@ -44,6 +44,10 @@ func (s *scenario) useEverything() {
 	vault := s.useArchive(time.Second)
 	answer(s, api.CreateIndex, &recantpb.CreateIndexRequest{Name: "premiums", Prefix: "claim/", Field: "premium"})
 	s.must(declare(via, "customer/"))
+	answer(s, api.SetGuard, &recantpb.SetGuardRequest{Guard: &recantpb.Guard{
+		Name: "premium", Prefix: new("claim/"), Rule: "has(after.premium)", MaxChangesPerRun: new(uint64(1e6)), Mode: recantpb.GuardMode_GUARD_MODE_SUSPEND,
+	}})
+	put(via, &recantpb.Write{Key: "claim/bad", Value: []byte("{}"), Actor: "careless"})
 	batch := &recantpb.WriteRequest{}
 	for i := range 600 {
 		key := fmt.Sprint("claim/", i)

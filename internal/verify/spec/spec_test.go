@@ -27,6 +27,7 @@ func TestSpec(t *testing.T) {
 		"limits":           testLimits,
 		"snapshots":        testSnapshots,
 		"read sets":        testReadSets,
+		"guards":           testGuards,
 		"lookups":          testLookups,
 		"named fields":     testNamedFields,
 		"transactions":     testTransactions,

@@ -42,6 +42,7 @@ func promises() []promise {
 		{"no-double-revert", (*checker).noDoubleRevert, true},
 		{"exact-conflicts", (*checker).exactConflicts, true},
 		{"suspension-holds", (*checker).suspensionHolds, true},
+		{"guards-hold", (*checker).guardsHold, false},
 		{"pause-holds", (*checker).pauseHolds, true},
 		{"operators-calls-once", (*checker).operatorsCallsOnce, false},
 		{"rollbacks-recorded", (*checker).rollbacksRecorded, true},

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -29,6 +30,33 @@ func (c *checker) operatorsCallsOnce() {
 		for _, s := range u.Statuses {
 			if u.Resumed.Seq != 0 && s.Begin.Seq > u.Resumed.Seq && !c.holds(s.State != pb.RollbackState_ROLLBACK_STATE_PAUSED) {
 				c.failf("rollback %s was resumed, and is paused again (%v)", u.id, s.Call)
+			}
+		}
+	}
+}
+
+// guardsHold: once a guard is granted, every shard goes by it, and no late attempt brings an earlier one back. Nothing else breaches one.
+func (c *checker) guardsHold() {
+	tried := map[*history.Write]bool{}
+	for _, r := range c.Rulings {
+		for _, w := range r.Trials {
+			tried[w] = true
+			for _, a := range w.Attempts {
+				// An attempt that was left behind may meet the next guard. Only the repeats after a restore can show that.
+				refused := a.Err.GetCode() == pb.Code_CODE_GUARD_VIOLATED
+				if refused && w.Request.Run == r.Run && a.Begin.Seq > r.Ended.Seq {
+					continue
+				}
+				if (refused || a.Err == nil) && !c.holds(refused == (w.Request.Run != r.Run)) {
+					c.failf("the guard allows only the run %s, and a write in %q (%v) got %v, %v", r.Run, w.Request.Run, a.Call, version(a.Version), a.Err)
+				}
+			}
+		}
+	}
+	for _, w := range c.Writes {
+		for _, a := range w.Attempts {
+			if a.Err.GetCode() == pb.Code_CODE_GUARD_VIOLATED && !c.holds(tried[w]) {
+				c.failf("%s has no guard, and its write (%v) got %v", w.Request.Key, a.Call, a.Err)
 			}
 		}
 	}

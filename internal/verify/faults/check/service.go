@@ -135,6 +135,8 @@ func mishap(f *history.Failure) bool {
 	// A rollback may finish before the request to pause, resume or cancel it arrives.
 	// So may a resolution. The refusals of a resolve are judged by faithfulResolves, and of a repair by honestRepairs.
 	refused := slices.Contains([]string{"control rollback", "cancel resolution", "resolve", "repair"}, f.What) && f.Err.Code == pb.Code_CODE_INVALID
+	// Those of a guard are judged by guardsHold.
+	refused = refused || f.Err.Code == pb.Code_CODE_GUARD_VIOLATED
 	return !f.Future && !f.GaveUp && !refused && f.Err.Code != pb.Code_CODE_ACTOR_SUSPENDED
 }
 

@@ -47,7 +47,7 @@ func (c *checker) atMostOnce() {
 		var first *history.Attempt
 		for _, a := range w.Attempts {
 			// A repeat is recognized before its condition or a suspension is looked at.
-			answered := a.Err == nil || history.FailedCondition(a.Err.Code) || a.Err.Code == pb.Code_CODE_ACTOR_SUSPENDED ||
+			answered := a.Err == nil || history.FailedCondition(a.Err.Code) || a.Err.Code == pb.Code_CODE_ACTOR_SUSPENDED || a.Err.Code == pb.Code_CODE_GUARD_VIOLATED ||
 				a.Err.Code == pb.Code_CODE_INVALID && w.Request.Resolves != ""
 			switch {
 			case !answered:

@@ -28,6 +28,7 @@ type History struct {
 	Audits       []*Audit
 	Rollbacks    []*Rollback
 	Switches     []*Switch
+	Rulings      []*Ruling
 	Terms        []*Terms
 	// Failures has each call that failed in whole or in part, other than by a write's condition.
 	Failures []*Failure
@@ -220,6 +221,14 @@ type Rollback struct {
 	Resolutions []*Resolution
 	// Record is the history of the rollback's own system key.
 	Record []*pb.Change
+}
+
+// Ruling is a guard that was granted, and that allows only one run.
+type Ruling struct {
+	Run string
+	// Trials are writes that were sent after that. They had been answered or given up by Ended, which is before the next was sent.
+	Trials []*Write
+	Ended  Moment
 }
 
 // Switch is one intended suspension of an actor, or its lifting. Every attempt has the same idempotency key.

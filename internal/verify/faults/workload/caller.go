@@ -35,6 +35,8 @@ type caller struct {
 	seen []*pb.Ref
 	// switches has an operator's requests that were granted.
 	switches []*history.Switch
+	// allowedRun is the one that a warden's guard allows.
+	allowedRun string
 	// next applies to the next call only.
 	next options
 }

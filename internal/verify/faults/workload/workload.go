@@ -54,7 +54,7 @@ type Config struct {
 	// in its place. The traffic and Faults then run again, and both runs are judged as one history.
 	Restore func(ctx context.Context) (Successor, error)
 	// Loses says that Faults first ends with the loss of most disks, and that Restore recovers from that. Until
-	// then there are no rollbacks or suspensions, since the checks do not follow those through a gap.
+	// then there are no rollbacks, suspensions or guards, since the checks do not follow those through a gap.
 	Loses bool
 	// OnStep, if set, is told of each step of a rollback or an audit just before it is taken.
 	OnStep func(Step)
@@ -90,6 +90,8 @@ type Mix struct {
 	// Operators suspend an actor and lift that in turn, with attempts that come late.
 	Operators     int
 	OperatorPause time.Duration
+	// Wardens change a guard, at the operators' pace, and see what it lets through.
+	Wardens int
 	// Jobs read JobBatch of the JobKeys records in key order, and write them back conditionally.
 	Jobs              int
 	JobPause          time.Duration
@@ -124,7 +126,7 @@ func Light() Mix {
 		Auditors: 2, AuditorPause: 200 * time.Millisecond,
 		Clerks: 2, ClerkPause: 200 * time.Millisecond,
 		Browsers: 2, BrowserPause: 60 * time.Millisecond,
-		Operators: 1, OperatorPause: 200 * time.Millisecond,
+		Operators: 1, Wardens: 1, OperatorPause: 200 * time.Millisecond,
 		Jobs: 1, JobPause: 500 * time.Millisecond, JobBatch: 20, JobKeys: 100, JobValueBytes: 300,
 		StoryKeys: 40, StoryPause: 200 * time.Millisecond,
 	}
@@ -137,7 +139,7 @@ func Heavy() Mix {
 		Auditors: 3, AuditorPause: 150 * time.Millisecond,
 		Clerks: 3, ClerkPause: 150 * time.Millisecond,
 		Browsers: 3, BrowserPause: 30 * time.Millisecond,
-		Operators: 2, OperatorPause: 150 * time.Millisecond,
+		Operators: 2, Wardens: 1, OperatorPause: 150 * time.Millisecond,
 		Jobs: 3, JobPause: 400 * time.Millisecond, JobBatch: 500, JobKeys: 20_000, JobValueBytes: 1000,
 		StoryKeys: 2000, StoryPause: 300 * time.Millisecond, Resolves: true,
 		ProbeEvery: 50 * time.Millisecond,
@@ -257,7 +259,7 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 	}
 	m := r.Mix
 	if r.Loses && r.h.Recovery == nil {
-		m.StoryKeys, m.Operators = 0, 0
+		m.StoryKeys, m.Operators, m.Wardens = 0, 0, 0
 	}
 	repeat(m.Staff, m.StaffPause, (*caller).actAsStaff)
 	repeat(m.Auditors, m.AuditorPause, (*caller).actAsAuditor)
@@ -272,6 +274,7 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 	repeat(m.Clerks, m.ClerkPause, (*caller).actAsClerk)
 	repeat(m.Browsers, m.BrowserPause, (*caller).actAsBrowser)
 	repeat(m.Operators, m.OperatorPause, (*caller).actAsOperator)
+	repeat(m.Wardens, m.OperatorPause, (*caller).actAsWarden)
 	repeat(m.Tellers, m.TellerPause, (*caller).actAsTeller)
 	repeat(m.Seekers, m.SeekerPause, (*caller).actAsSeeker)
 	repeat(min(m.Seekers, 1), m.SeekerPause, (*caller).actAsIndexer)

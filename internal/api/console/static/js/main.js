@@ -7,6 +7,7 @@ import { auditPage } from './pages/audit.js';
 import { clusterPage } from './pages/cluster.js';
 import { conflictPage } from './pages/conflict.js';
 import { groupsPage } from './pages/groups.js';
+import { guardsPage } from './pages/guards.js';
 import { lookupPage } from './pages/lookup.js';
 import { planPage } from './pages/plan.js';
 import { recordPage, recordsPage } from './pages/records.js';
@@ -30,6 +31,7 @@ const SECTIONS = [
       conflicts: groupsPage, review: reviewPage, conflict: conflictPage, resolution: resolutionPage,
     },
   },
+  { name: 'Guards', shortcut: 'g u', pages: { guards: guardsPage } },
   { name: 'Cluster', shortcut: 'g c', pages: { cluster: clusterPage } },
 ];
 

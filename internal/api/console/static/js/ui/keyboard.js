@@ -5,7 +5,7 @@ import { dialog } from './dialog.js';
 import { facts } from './parts.js';
 
 const HELP = [
-  ['g a', 'Audit'], ['g r', 'Records'], ['g b', 'Rollbacks'], ['g c', 'Cluster'],
+  ['g a', 'Audit'], ['g r', 'Records'], ['g b', 'Rollbacks'], ['g u', 'Guards'], ['g c', 'Cluster'],
   ['/', 'The first field of the search'], ['j k', 'Next and previous row'], ['Enter', 'Open the row'],
   ['[ ]', 'Previous and next page'], ['1 2 3 4', 'Keep, restore, merge or set a conflict'], ['Esc', 'Leave a field or a dialog'],
 ];

@@ -11,6 +11,7 @@ const ADVICE = {
   invalid: ['The request was refused'],
   too_large: ['That is too large'],
   forbidden: ['Your token does not allow this', 'An operator can issue one that does.'],
+  guard_violated: ['A guard refuses this', 'Nothing was written. The Guards page shows what it demands.'],
   not_found: ['Not found'],
   version_mismatch: ['The record has changed since you looked', 'Nothing was written. Review it again.'],
   overloaded: ['The cluster is busy', 'Try again in a moment.'],

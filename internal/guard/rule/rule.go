@@ -1,0 +1,93 @@
+// Package rule judges a change by an expression in CEL.
+//
+// cel-go parses it, and this package evaluates it, for three reasons that journal/guards.md measures. Numbers are exact
+// fractions, where CEL's would round. A record is never decoded: a rule reads its JSON only up to the fields that it names.
+// And all work is counted against a budget, in the same way on every node, so a rule cannot stall a leader.
+package rule
+
+import (
+	"errors"
+	"unsafe"
+)
+
+// Change is what a rule sees.
+type Change struct {
+	// Before and After are compact JSON, or nil if the record is absent.
+	Before, After   []byte
+	Key, Actor, Run string
+	Conditional     bool
+}
+
+// Rule is compiled. Any number of goroutines may use one.
+type Rule struct {
+	eval evalFunc
+	// slots is how many loops are ever open at once.
+	slots int
+}
+
+// Cost is work, in units of about a nanosecond.
+type Cost = int
+
+// Budget is what one rule may spend on one write or transaction.
+const Budget Cost = 20_000_000
+
+const (
+	stepCost     Cost = 40
+	byteCost     Cost = 1
+	slowByteCost Cost = 8
+	wordCost     Cost = 400
+)
+
+// ErrFalse is why a rule that could be evaluated does not hold.
+var ErrFalse = errors.New("its rule is false")
+
+// Evaluator is one goroutine's scratch space.
+type Evaluator struct {
+	change *Change
+	left   Cost
+	// slots have the variables of the open loops.
+	slots []value
+}
+
+type evalFunc func(*Evaluator) value
+
+// Check returns nil if a rule holds of a change, and takes its cost off left. No error tells anything of a value.
+func (e *Evaluator) Check(r *Rule, c *Change, left *Cost) error {
+	if len(e.slots) < r.slots {
+		e.slots = make([]value, r.slots)
+	}
+	e.change, e.left = c, *left
+	result := r.eval(e)
+	if e.change, *left = nil, e.left; e.left < 0 {
+		result = errTooCostly
+	}
+	clear(e.slots)
+	switch {
+	case result.truth:
+		return nil
+	case result.kind == boolean:
+		return ErrFalse
+	case result.kind != failed:
+		result = failure("it gives " + result.kind.String() + ", and not true or false")
+	}
+	return errors.New("its rule fails: " + string(result.bytes))
+}
+
+// spend reports whether the budget lasts. Once it does not, any result will do, and should come soon.
+func (e *Evaluator) spend(cost Cost) bool {
+	e.left -= cost
+	return e.left >= 0
+}
+
+// spendOn pays for arithmetic, which is slow if a number is not small, or may cease to be.
+func (e *Evaluator) spendOn(a, b number) {
+	if words := a.words() + b.words(); words > 0 {
+		e.spend(words * (wordCost + 4*words))
+	} else if (max(a.num, -a.num)|a.den|max(b.num, -b.num)|b.den)>>31 != 0 {
+		e.spend(2 * wordCost)
+	}
+}
+
+// The two views are only read, and only during one Check.
+func bytesOf(s string) []byte  { return unsafe.Slice(unsafe.StringData(s), len(s)) }
+func stringOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harbor-mutual/recant/internal/store/codec"
+	"github.com/harbor-mutual/recant/recantpb"
+)
+
+// The rows of guards among the Suspensions, since format 5. Package gate has their meaning.
+const (
+	GuardsRow          = "\xffguards"
+	GuardsVersionRow   = "\xffguards-version"
+	OwedSuspensionsRow = "\xffowed"
+)
+
+// GuardCounts counts changes and breaches for guards. Each row's value begins with some record's key, whose heir gets it.
+const GuardCounts Table = 18
+
+func keyOfGuardCount(row Row) (string, bool) {
+	r := codec.NewReader(row.Value)
+	return string(r.Bytes()), true
+}
+
+// Spend counts work that the Writer does not see, as if it had read so many bytes.
+func (w *Writer) Spend(bytes int) { w.work += bytes }
+
+// Hold says that a change cannot be judged until something has been learnt with no lock held. Nothing has been written for it.
+type Hold struct {
+	Why *recantpb.Error
+	// Until is closed when it is worth asking again. If it is nil, the change fails with Why.
+	Until <-chan struct{}
+}
+
+func (h *Hold) Error() string { return h.Why.Error() }
+
+func (h *Hold) Unwrap() error { return h.Why }
+
+// IsHeld reports whether an error is a Hold.
+func IsHeld(err error) bool {
+	_, is := errors.AsType[*Hold](err)
+	return is
+}
+
+func (h *Hold) await(ctx context.Context) error {
+	if h.Until == nil {
+		return h.Why
+	}
+	select {
+	case <-h.Until:
+		return nil
+	case <-ctx.Done():
+		return h.Why
+	}
+}

@@ -1684,6 +1684,8 @@ components:
       required: [transactions, count, added, large_keys]
       properties:
         linking: {type: boolean}
+        changes_found: {type: integer, format: int64}
+        changes_linked: {type: integer, format: int64}
         transactions: {type: integer, format: int64}
         count: {type: integer, format: int64}
         added: {type: integer, format: int64}

@@ -3040,6 +3040,16 @@ func (m *Units) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangesLinked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangesLinked))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ChangesFound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangesFound))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
 		copy(dAtA[i:], m.Refusal)
@@ -9970,6 +9980,12 @@ func (m *Units) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangesFound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangesFound))
+	}
+	if m.ChangesLinked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangesLinked))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19960,6 +19976,44 @@ func (m *Units) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesFound", wireType)
+			}
+			m.ChangesFound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangesFound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesLinked", wireType)
+			}
+			m.ChangesLinked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangesLinked |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

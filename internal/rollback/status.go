@@ -107,6 +107,9 @@ func (s *Rollbacks) status(ctx context.Context, rec *record.Record) (*recantpb.R
 	s.rt.Clock().Observe(hlc.Timestamp(traced.GetThrough()))
 	status := s.describe(rec, sum.Totals, s.shardsDone(sum.Groups), traced)
 	status.Groups, status.Deciding = sum.Groups, decidingOf(rec, sum, traced, s.rt.Clock().Now())
+	if linking := s.linker.Progress(ctx, rec); linking != nil {
+		status.Units.ChangesFound, status.Units.ChangesLinked = linking.GetFound(), linking.GetLinked()
+	}
 	// A pass that was finished under earlier rules has to be traced again.
 	status.Behind = (rec.State == record.Planned || rec.State == record.Complete) && hlc.Timestamp(traced.GetThrough()) < rec.Cut
 	if rec.Started() && sum.Reverted > 0 {

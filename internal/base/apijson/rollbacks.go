@@ -81,6 +81,8 @@ func unitsForm(u *recantpb.Units) any {
 	}
 	return struct {
 		Linking      bool     `json:"linking,omitzero"`
+		Found        uint64   `json:"changes_found,omitzero"`
+		Linked       uint64   `json:"changes_linked,omitzero"`
 		Transactions uint64   `json:"transactions"`
 		Count        uint64   `json:"count"`
 		Added        uint64   `json:"added"`
@@ -89,7 +91,7 @@ func unitsForm(u *recantpb.Units) any {
 		SplitLarge   bool     `json:"split_large,omitzero"`
 		Reach        []string `json:"reach,omitempty"`
 		Refusal      string   `json:"refusal,omitzero"`
-	}{u.Linking, u.Transactions, u.Count, u.Added, u.LargeKeys, u.SharedKey, u.SplitLarge, u.Reach, u.Refusal}
+	}{u.Linking, u.ChangesFound, u.ChangesLinked, u.Transactions, u.Count, u.Added, u.LargeKeys, u.SharedKey, u.SplitLarge, u.Reach, u.Refusal}
 }
 
 func decidingForm(p *recantpb.DecidingProgress) any {

@@ -32,6 +32,8 @@ const (
 	StandIns Feature = 5
 	// JoinedScans has the driver judge a search's scans, where there are many.
 	JoinedScans Feature = 5
+	// SpreadUnits has the groups' leaders link and revert units for the driver, and a status ask how far linking has come.
+	SpreadUnits Feature = 5
 
 	// The store.
 

@@ -28,11 +28,12 @@ type Decider struct {
 	terms     *term.Runner
 	rollbacks *record.Store
 
-	decide     *route.Method[*pb.DecideRequest, *pb.Tally]
-	tally      *route.Method[*pb.TallyRequest, *pb.Tally]
-	judgeUnits *route.Method[*pb.JudgeRequest, *pb.JudgeResponse]
-	closeUnits *route.Method[*pb.CloseRequest, *pb.CloseResponse]
-	undos      *txn.Coordinator
+	decide      *route.Method[*pb.DecideRequest, *pb.Tally]
+	tally       *route.Method[*pb.TallyRequest, *pb.Tally]
+	judgeUnits  *route.Method[*pb.JudgeRequest, *pb.JudgeResponse]
+	closeUnits  *route.Method[*pb.CloseRequest, *pb.CloseResponse]
+	revertUnits *route.Method[*pb.BatchTask, *pb.BatchDone]
+	undos       *txn.Coordinator
 
 	groups term.Local[Group]
 	// decidedAt is when this node last took up deciding some rollback's keys, in Unix nanoseconds.
@@ -47,6 +48,7 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, rollbacks *reco
 	s.tally = route.Register(rt, "rollback.tally", route.Leader, s.handleTally)
 	s.judgeUnits = route.Register(rt, "rollback.judgeUnits", route.Leader, s.handleJudge)
 	s.closeUnits = route.Register(rt, "rollback.closeUnits", route.Leader, s.handleClose)
+	s.revertUnits = route.Register(rt, "rollback.revertUnits", route.Leader, s.handleBatch)
 	s.undos = hub.Register("undo", undoKind{})
 	s.undos.LimitBulk(keysUnderWay)
 	return s

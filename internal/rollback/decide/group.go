@@ -22,6 +22,7 @@ type Group struct {
 	filters       sync.Map // a pass's rows' prefix to its *keyFilter
 	work, closing fanout.Long[*pb.Tally]
 	judging       fanout.Long[*pb.JudgeResponse]
+	reverting     fanout.Long[*pb.Leftovers]
 	// lastSet spares each batch of units from reading the extra targets again.
 	lastSet atomic.Pointer[linkedSet]
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
@@ -18,22 +19,20 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const (
-	// largeUnits is the number that stands, in every batch, for the keys of all units with too many.
-	largeUnits = 0
-	// batchesAtOnce hide the three commits that each one's transactions take.
-	batchesAtOnce = 6
-)
+// largeUnits is the number that stands, in every batch, for the keys of all units with too many.
+const largeUnits = 0
 
 // unitDriver takes a pass through its batches of units.
 type unitDriver struct {
 	*Decider
-	rec    *record.Record
-	order  *pb.DecideRequest
-	groups []cluster.GroupID
+	order      *pb.DecideRequest
+	splitLarge bool
+	groups     []cluster.GroupID
 	// large are from the tallies that it began with.
 	large []*pb.UnitOfBatch
 }
+
+func (d *unitDriver) name() string { return record.Prefix + d.order.GetPass().GetId() }
 
 var errSetBack = errors.New("a group has lost some outcomes")
 
@@ -43,7 +42,7 @@ func (s *Decider) decideUnits(ctx context.Context, rec *record.Record) error {
 	if err != nil {
 		return err
 	}
-	d, first := &unitDriver{s, rec, orderOf(rec), slices.Sorted(maps.Keys(tallies)), nil}, uint32(math.MaxUint32)
+	d, first := &unitDriver{s, orderOf(rec), rec.Units.SplitLarge, slices.Sorted(maps.Keys(tallies)), nil}, uint32(math.MaxUint32)
 	for _, tally := range tallies {
 		first, d.large = min(first, tally.GetBatch()), append(d.large, tally.GetLarge()...)
 	}
@@ -52,13 +51,14 @@ func (s *Decider) decideUnits(ctx context.Context, rec *record.Record) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	// Batches are reverted side by side, and closed in order.
+	batchesAtOnce := d.batchesAtOnce()
 	begun, reverted := make(chan chan *pb.Leftovers, batchesAtOnce-1), make(chan *pb.Leftovers, batchesAtOnce)
 	work.Go(func() {
 		defer close(begun)
 		for batch := first; batch < rec.Units.Batches && ctx.Err() == nil; batch++ {
 			left := make(chan *pb.Leftovers, 1)
 			begun <- left
-			work.Go(func() { left <- d.revertBatch(ctx, batch) })
+			work.Go(func() { left <- d.delegate(ctx, batch) })
 		}
 	})
 	work.Go(func() {
@@ -81,7 +81,7 @@ func (s *Decider) decideUnits(ctx context.Context, rec *record.Record) error {
 
 func (d *unitDriver) close(ctx context.Context, first uint32, batches []*pb.Leftovers) error {
 	req := &pb.CloseRequest{Order: d.order, First: first, Batches: batches, Call: rand.Uint64()}
-	for _, resp := range fanout.UntilDone(ctx, d.terms, d.rec.Key(), d.groups, d.closeUnits, req) {
+	for _, resp := range fanout.UntilDone(ctx, d.terms, d.name(), d.groups, d.closeUnits, req) {
 		if resp.GetBatch() < first {
 			return cmp.Or(ctx.Err(), errSetBack)
 		}
@@ -94,7 +94,7 @@ func (d *unitDriver) revertBatch(ctx context.Context, batch uint32) *pb.Leftover
 	fates := map[uint32]fate{largeUnits: {large: true}}
 	var again []uint32
 	maxKeys := bundleKeys
-	d.terms.Persist(ctx, d.rec.Key(), func() (err error) {
+	d.terms.Persist(ctx, d.name(), func() (err error) {
 		for {
 			again, err = d.attempt(ctx, batch, again, maxKeys, fates)
 			if maxKeys /= bundleShrink; recantpb.CodeOf(err) != recantpb.Code_CODE_VERSION_MISMATCH || maxKeys == 0 { // an edit that wins is no delay
@@ -106,7 +106,7 @@ func (d *unitDriver) revertBatch(ctx context.Context, batch uint32) *pb.Leftover
 	for _, unit := range slices.Sorted(maps.Keys(fates)) {
 		f := fates[unit]
 		switch {
-		case f.large && d.rec.Units.SplitLarge, len(f.reverts) > 0 && d.order.GetPass().GetDry():
+		case f.large && d.splitLarge, len(f.reverts) > 0 && d.order.GetPass().GetDry():
 			left.Apart = append(left.Apart, unit)
 		case f.large, f.leftovers:
 			left.Held = append(left.Held, unit)
@@ -120,7 +120,7 @@ func (d *unitDriver) revertBatch(ctx context.Context, batch uint32) *pb.Leftover
 
 // attempt judges some of a batch's units, or given none all, and commits their reverts. It returns those to try again, and why.
 func (d *unitDriver) attempt(ctx context.Context, batch uint32, units []uint32, maxKeys int, fates map[uint32]fate) (again []uint32, err error) {
-	replies := fanout.UntilDone(ctx, d.terms, d.rec.Key(), d.groups, d.judgeUnits, &pb.JudgeRequest{Order: d.order, Batch: batch, Units: units, Call: rand.Uint64()})
+	replies := fanout.UntilDone(ctx, d.terms, d.name(), d.groups, d.judgeUnits, &pb.JudgeRequest{Order: d.order, Batch: batch, Units: units, Call: rand.Uint64()})
 	order := &pb.DecideRequest{Pass: d.order.GetPass(), Order: d.order.GetOrder(), Author: d.order.GetAuthor(), Reason: d.order.GetReason()}
 	header, err := (&pb.Undo{Order: order, Batch: batch}).MarshalVT()
 	if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -141,7 +141,7 @@ func (d *unitDriver) attempt(ctx context.Context, batch uint32, units []uint32, 
 	}
 	undos := make([]*txn.Transaction, len(bundles.all))
 	for i, b := range bundles.all {
-		undos[i] = &txn.Transaction{Header: header, After: d.rec.Version, Members: b.members(), Work: b.work}
+		undos[i] = &txn.Transaction{Header: header, After: hlc.Timestamp(order.GetOrder()), Members: b.members(), Work: b.work}
 	}
 	for i, result := range d.undos.Commit(ctx, true, undos) {
 		if result.Err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -12,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/unit"
 	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -21,6 +23,21 @@ import (
 type groupPage struct {
 	*pb.Members
 	group cluster.GroupID
+}
+
+// gather fills the list with every member and, if there are any, fixes the attempt.
+func (l *linking) gather(ctx context.Context) error {
+	if err := l.gatherNamed(ctx); err != nil {
+		return err
+	}
+	if err := l.gatherSiblings(ctx); err != nil || l.graph.Transactions() == 0 {
+		return err
+	}
+	first, err := persist(ctx, l, func() (hlc.Timestamp, error) { return l.lookup.FirstTarget(ctx, l.targets) })
+	if err == nil {
+		l.Found.First, l.Found.Rows, l.Room, l.Ranges = min(l.Found.First, first), table.AttemptRows(l.rec.ID, rand.Uint64()), l.room, l.rt.Layout().Ranges
+	}
+	return err
 }
 
 // gatherNamed adds the members that the selector names.
@@ -46,7 +63,7 @@ func (l *linking) gatherNamed(ctx context.Context) error {
 			delete(unread, page.group)
 		}
 		l.Unread, l.Found.Singles = slices.AppendSeq(l.Unread[:0], maps.Values(unread)), l.Found.Singles || page.GetSingles()
-		return l.add(ctx, page.GetMembers(), true)
+		return l.add(ctx, l.membersOf(page.GetMembers(), true))
 	})
 }
 
@@ -71,24 +88,32 @@ func (l *linking) gatherSiblings(ctx context.Context) error {
 			return refusal("Some of its transactions also changed keys outside the prefixes of the token that created it. An operator who may reach all their keys can undo them.")
 		}
 		l.Completed, l.Found.Added = next, l.Found.Added+uint64(len(members))
-		if err := l.add(ctx, members, false); err != nil {
+		if err := l.add(ctx, l.membersOf(members, false)); err != nil {
 			return err
 		}
 	}
 }
 
-// add may save the progress, whose cursors must have passed the members.
-func (l *linking) add(ctx context.Context, members []*pb.Member, named bool) error {
-	for _, m := range members {
+func (l *linking) membersOf(messages []*pb.Member, named bool) []member {
+	members := make([]member, len(messages))
+	for i, m := range messages {
 		version := hlc.Timestamp(m.GetVersion())
-		added := member{
+		members[i] = member{
 			unit.Member{Key: []byte(m.GetKey()), Version: version, Prev: hlc.Timestamp(m.GetPrev()), Op: change.Op(m.GetOp()), Txn: lookup.TxnOf(m), Of: int32(m.GetOf())},
 			!named || version > l.end,
 		}
-		l.Found.First = min(l.Found.First, version)
-		l.count(&added)
-		l.list(&added)
 	}
+	return members
+}
+
+// add may save the progress, whose cursors must have passed the members.
+func (l *linking) add(ctx context.Context, members []member) error {
+	for i := range members {
+		l.Found.First = min(l.Found.First, members[i].Version)
+		l.count(&members[i])
+		l.list(&members[i])
+	}
+	l.show(0)
 	const versionBytes, usualMemberBytes = 8, 48
 	if l.graph.Bytes()+l.extras*versionBytes+l.unsavedMembers*usualMemberBytes > maxHeldBytes {
 		return refusal(fmt.Sprintf("It has over %d transactions, which is too many for one rollback. Divide the range with from and to, and undo the newest part first.", l.graph.Transactions()-1))

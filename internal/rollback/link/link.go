@@ -3,6 +3,8 @@
 // The driver gathers the members that the selector names, adds their siblings (gather.go), and sorts them all into units.
 // Each group then stores its own keys of those, in numbered batches (rows.go). All of it follows from history
 // alone, so a plan and its real pass share it. The next driver goes on from where this one has come (progress.go).
+//
+// Where it can, the driver leaves the transactions that share no key to the groups (spread.go).
 package link
 
 import (
@@ -10,9 +12,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -23,6 +27,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/rollback/unit"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/system/fanout"
 	"github.com/harbor-mutual/recant/internal/system/term"
 )
 
@@ -43,11 +48,24 @@ type Linker struct {
 	lookup    *lookup.Lookup
 	terms     *term.Runner
 	// room is the memory for the keys that a driver holds at a time.
-	room int
+	room     int
+	censuses censuses
+	groups   term.Local[group]
+	// shown has a *pb.LinkProgress for each rollback that the node is linking.
+	shown sync.Map
 
-	named   *route.Method[*pb.MembersRequest, *pb.Members]
-	unnamed *route.Method[*pb.Members, *pb.Members]
-	store   *route.Method[*pb.LinkRows, *pb.Stamp]
+	named       *route.Method[*pb.MembersRequest, *pb.Members]
+	unnamed     *route.Method[*pb.Members, *pb.Members]
+	store       *route.Method[*pb.LinkRows, *pb.Stamp]
+	census      *route.Method[*pb.CensusRequest, *pb.Census]
+	task        *route.Method[*pb.LinkTask, *pb.Linked]
+	askProgress *route.Method[*pb.Pass, *pb.LinkProgress]
+}
+
+// group is a leader's work that outlasts a call.
+type group struct {
+	counting fanout.Long[*census]
+	linking  fanout.Long[*pb.Linked]
 }
 
 // New registers the node's handlers.
@@ -55,7 +73,12 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, rollbacks *reco
 	s := &Linker{rt: rt, budget: b, rollbacks: rollbacks, lookup: history, terms: terms, room: int(min(max(cacheBytes/8, leastRoom), mostRoom))}
 	s.named = route.Register(rt, "rollback.named", route.Leader, s.handleNamed)
 	s.unnamed = route.Register(rt, "rollback.unnamed", route.Leader, s.handleUnnamed).ByKeys(keysOf)
-	s.store = route.Register(rt, "rollback.link", route.Leader, handleStore).Divided()
+	s.store = route.Register(rt, "rollback.link", route.Leader, s.handleStore).Divided()
+	s.census = route.Register(rt, "rollback.census", route.Leader, s.handleCensus)
+	s.task = route.Register(rt, "rollback.linkTask", route.Leader, s.handleTask)
+	s.askProgress = route.Register(rt, "rollback.linking", route.Leader, s.handleProgress)
+	s.censuses.held, s.censuses.room = map[censusName]*heldCensus{}, int(max(cacheBytes/4, leastRoom))
+	s.groups = term.NewLocal(terms, func(*term.Term) *group { return &group{} })
 	return s
 }
 
@@ -80,9 +103,15 @@ func (r refusal) Error() string { return string(r) }
 func (s *Linker) Link(ctx context.Context, home *replica.Replica, rec *record.Record) (*record.Units, error) {
 	l := s.begin(home, rec)
 	defer l.job.Pause()
+	defer s.shown.Delete(rec.ID)
 	err := l.resume(ctx)
 	if err == nil && !l.Done {
 		err = l.run(ctx)
+	}
+	if errors.Is(err, errUnfit) {
+		if err = l.beginAlone(ctx); err == nil {
+			err = l.run(ctx)
+		}
 	}
 	if why, refused := errors.AsType[refusal](err); refused {
 		l.Found, err = record.Units{Refusal: "It has changed nothing. " + string(why)}, nil
@@ -116,6 +145,13 @@ type linking struct {
 	savedAt  time.Time
 	inMemory bool
 
+	// maySpread says that nothing has been gathered yet, and that the groups can be asked to link.
+	maySpread bool
+	gathered
+}
+
+// gathered is what the driver holds of its list.
+type gathered struct {
 	graph  unit.Graph
 	extras int
 	// unsaved are the last pages of the list.
@@ -124,36 +160,54 @@ type linking struct {
 }
 
 func (s *Linker) begin(home *replica.Replica, rec *record.Record) *linking {
-	layout := s.rt.Layout()
 	l := &linking{
 		Linker: s, rec: rec, targets: rec.Targets(), end: target.SetOf(rec.Targets()).End(), home: home, job: s.budget.Start(budget.Rollback, rec.ID),
-		savedAt: time.Now(),
+		savedAt: time.Now(), maySpread: s.rt.Layout().Has(format.SpreadUnits),
 	}
-	l.progress = progress{Origin: l.origin(), Found: *rec.Units, List: table.MemberRows(rec.ID, rand.Uint64()), Unread: []cursor{{Span: cluster.Span{Last: layout.Shards - 1}}}}
-	l.Found.First = hlc.Max
+	l.reset(l.origin())
 	return l
+}
+
+func (l *linking) reset(origin string) {
+	l.progress = progress{Origin: origin, Found: *l.rec.Units, List: table.MemberRows(l.rec.ID, rand.Uint64()), Unread: []cursor{{Span: cluster.Span{Last: l.rt.Layout().Shards - 1}}}}
+	l.Found.First, l.gathered = hlc.Max, gathered{}
+}
+
+// beginAlone drops all that the groups have linked.
+func (l *linking) beginAlone(ctx context.Context) error {
+	dropped := l.progress
+	l.reset(l.Origin)
+	if l.maySpread = false; dropped.Pages == 0 {
+		return nil
+	}
+	if err := l.saveProgress(ctx); err != nil {
+		return err
+	}
+	return l.erase(ctx, dropped)
 }
 
 func (l *linking) run(ctx context.Context) error {
 	if l.Found.Rows != "" {
 		return l.save(ctx)
 	}
-	if err := l.gatherNamed(ctx); err != nil {
+	if l.maySpread {
+		if err := l.planSpread(ctx); err != nil {
+			return err
+		}
+	}
+	if l.show(0); l.Spread != nil {
+		if err := l.runSpread(ctx); err != nil {
+			return err
+		}
+		l.Found.Rows = l.Spread.Rows
+	} else if err := l.gather(ctx); err != nil {
 		return err
 	}
-	if err := l.gatherSiblings(ctx); err != nil {
-		return err
-	}
-	if l.graph.Transactions() == 0 {
+	if l.Found.Rows == "" {
 		l.Found = record.Units{}
 		return nil
 	}
-	first, err := persist(ctx, l, func() (hlc.Timestamp, error) { return l.lookup.FirstTarget(ctx, l.targets) })
-	if err != nil {
-		return err
-	}
-	l.Found.First, l.Found.Extra, l.Found.Transactions = min(l.Found.First, first), l.extras > 0, uint64(l.graph.Transactions())
-	l.Found.Rows, l.Room, l.Ranges = table.AttemptRows(l.rec.ID, rand.Uint64()), l.room, l.rt.Layout().Ranges
+	l.Found.Extra, l.Found.Transactions = l.extras > 0, uint64(l.graph.Transactions())+l.Spread.units()
 	return l.save(ctx)
 }
 

@@ -46,6 +46,17 @@ func (m *member) readFrom(r *codec.Reader) {
 	m.Op, m.extra, m.Key = change.Op(op>>1), op&1 == 1, r.Bytes()
 }
 
+// readMembers appends those of a list, whose memory their keys share.
+func readMembers(members []member, list []byte) ([]member, error) {
+	for r := codec.NewReader(list); r.More(); {
+		members = append(members, member{})
+		if members[len(members)-1].readFrom(&r); r.Failed() {
+			return nil, codec.Damaged("a list of members is malformed")
+		}
+	}
+	return members, nil
+}
+
 func (l *linking) list(m *member) {
 	if n := len(l.unsaved); n == 0 || len(l.unsaved[n-1]) >= pageBytes {
 		l.unsaved = append(l.unsaved, nil)

@@ -3,10 +3,13 @@ package link
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
@@ -51,15 +54,38 @@ func (s *Linker) handleNamed(ctx context.Context, r *replica.Replica, req *pb.Me
 			return resp, nil
 		}
 	}
-	for c, err := range g.Late(set.End()) {
+	for c, err := range lateMembers(g, set) {
 		if err != nil {
 			return nil, err
 		}
-		if set.Passes(c) && set.Contains(c) { // a list's were all among the candidates
-			resp.Members = append(resp.Members, lookup.MemberOf(c))
-		}
+		resp.Members = append(resp.Members, lookup.MemberOf(c))
 	}
 	return resp, nil
+}
+
+type changes = iter.Seq2[*change.Change, error]
+
+// lateMembers yields those that the selector names, and that were stored past its end.
+func lateMembers(g *store.Group, set *target.Set) changes {
+	return func(yield func(*change.Change, error) bool) {
+		for c, err := range g.Late(set.End()) {
+			if (err != nil || set.Passes(c) && set.Contains(c)) && !yield(c, err) { // a list's were all among the candidates
+				return
+			}
+		}
+	}
+}
+
+// allNamed yields all the group's targets that the selector names, members or not.
+func (s *Linker) allNamed(ctx context.Context, job *budget.Job, r *replica.Replica, set *target.Set) changes {
+	return func(yield func(*change.Change, error) bool) {
+		for c, err := range set.Candidates(ctx, job, r.Store(), fanout.HeldBy(s.rt, r), 0) {
+			if (err != nil || set.Contains(c)) && !yield(c, err) {
+				return
+			}
+		}
+		lateMembers(r.Store(), set)(yield)
+	}
 }
 
 // handleUnnamed replies with those of some members that the selector does not name, and their versions.
@@ -98,10 +124,14 @@ func keysOf(req *pb.Members) (keys []string) {
 }
 
 // handleStore replies with a stamp by which the group had the rows.
-func handleStore(ctx context.Context, r *replica.Replica, req *pb.LinkRows) (*pb.Stamp, error) {
+func (s *Linker) handleStore(ctx context.Context, r *replica.Replica, req *pb.LinkRows) (*pb.Stamp, error) {
 	var rows []store.Row
 	for _, name := range slices.Sorted(maps.Keys(req.GetRows())) {
 		rows = append(rows, store.Row{Key: name, Value: req.GetRows()[name]})
+		if lead, err := s.terms.Of(r); err == nil && table.IsWholeLinksRow(name) {
+			id, _, _ := strings.Cut(name, "/")
+			s.censuses.drop(censusName{lead, id})
+		}
 	}
 	err := table.SpaceOf(r, "").Save(ctx, rows)
 	return &pb.Stamp{Stamp: uint64(r.Store().Applied().Stamp)}, err

@@ -29,6 +29,9 @@ type progress struct {
 	List  string `json:"list"`
 	Pages int    `json:"pages"`
 
+	// Spread is nil if the driver links them all. Otherwise the list has only the knotted members, and Room and Ranges are set from the start.
+	Spread *spread `json:"spread,omitempty"`
+
 	// Unread has the shards that have more members for the selector to name.
 	Unread []cursor `json:"unread,omitempty"`
 	// Completed counts the first transactions, whose other members have been added.
@@ -84,7 +87,7 @@ func (l *linking) resume(ctx context.Context) (err error) {
 		}
 		return l.erase(ctx, saved)
 	}
-	if l.progress = saved; l.Done {
+	if l.progress, l.maySpread = saved, false; l.Done {
 		return nil
 	}
 	return l.eachMember(ctx, l.count)

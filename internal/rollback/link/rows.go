@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -53,7 +52,8 @@ func (l *linking) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for l.Found.Count, l.Found.LargeKeys = uint64(parts.Units), uint64(parts.LargeKeys); l.Stored < parts.Len; {
+	for l.Found.Count, l.Found.LargeKeys = uint64(parts.Units)+l.Spread.units(), uint64(parts.LargeKeys); l.Stored < parts.Len; {
+		l.show(l.graph.Members() * l.Stored / parts.Len)
 		if err := s.saveNext(ctx, parts); err != nil {
 			return err
 		}
@@ -94,10 +94,7 @@ func (s *saver) saveUnit(ctx context.Context, u unit.Unit) error {
 		s.Found.SharedKey, s.Shares, s.Largest = u.Busiest.Name, u.Busiest.Members, u.Size
 	}
 	for i, key := range u.Keys {
-		tie, shard := &pb.Tie{Key: key.Name}, s.layout.ShardOf(key.Name)
-		if key.Prev < s.Found.First || key.Members == 1 && !s.Found.Singles {
-			tie.Version, tie.Prev, tie.Op = uint64(key.Version), uint64(key.Prev), recantpb.Op(key.Op)
-		}
+		tie, shard := tieOf(key, s.links), s.layout.ShardOf(key.Name)
 		if !u.TooLarge() {
 			tie.Unit, tie.Keys, tie.Several = s.units, uint32(u.Size), u.Busiest.Members > 1
 		}
@@ -112,14 +109,27 @@ func (s *saver) saveUnit(ctx context.Context, u unit.Unit) error {
 	return nil
 }
 
+// tieOf leaves out the key's unit.
+func tieOf(key unit.Key, links *pb.Links) *pb.Tie {
+	tie := &pb.Tie{Key: key.Name}
+	if uint64(key.Prev) < links.GetFirst() || key.Members == 1 && !links.GetSingles() {
+		tie.Version, tie.Prev, tie.Op = uint64(key.Version), uint64(key.Prev), recantpb.Op(key.Op)
+	}
+	return tie
+}
+
+func rowOf(ties []*pb.Tie) []byte {
+	slices.SortFunc(ties, func(a, b *pb.Tie) int { return strings.Compare(a.GetKey(), b.GetKey()) })
+	value, _ := (&pb.Ties{Ties: ties}).MarshalVT() // no field can fail
+	return value
+}
+
 func (s *saver) endBatch(ctx context.Context) error {
 	for g, ties := range s.ties {
-		slices.SortFunc(ties, func(a, b *pb.Tie) int { return strings.Compare(a.GetKey(), b.GetKey()) })
-		value, err := (&pb.Ties{Ties: ties}).MarshalVT()
-		if err := cmp.Or(err, s.job.Step(ctx)); err != nil {
+		if err := s.job.Step(ctx); err != nil {
 			return err
 		}
-		s.put(g, table.TieRow(s.links, s.Found.Batches), value)
+		s.put(g, table.TieRow(s.links, s.Found.Batches), rowOf(ties))
 	}
 	clear(s.ties)
 	clear(s.inRange)

@@ -75,7 +75,7 @@ func (x ExamineRequest_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExamineRequest_Purpose.Descriptor instead.
 func (ExamineRequest_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Member is one change of a transaction.
@@ -498,6 +498,578 @@ func (x *LinkRows) GetRows() map[string][]byte {
 	return nil
 }
 
+// CensusRequest asks a group about all its members that a selector names.
+type CensusRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rollback string                 `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Targets  *Targets               `protobuf:"bytes,2,opt,name=targets,proto3" json:"targets,omitempty"`
+	// With up_to, it asks for the members whose commit times lie between these. Without, for a summary.
+	After         uint64 `protobuf:"fixed64,3,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo          uint64 `protobuf:"fixed64,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusRequest) Reset() {
+	*x = CensusRequest{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusRequest) ProtoMessage() {}
+
+func (x *CensusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
+func (*CensusRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CensusRequest) GetRollback() string {
+	if x != nil {
+		return x.Rollback
+	}
+	return ""
+}
+
+func (x *CensusRequest) GetTargets() *Targets {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *CensusRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *CensusRequest) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+type Census struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Done  bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// The leader has no room for them.
+	TooMany bool `protobuf:"varint,2,opt,name=too_many,json=tooMany,proto3" json:"too_many,omitempty"`
+	// These make a summary. A member is knotted if its key has another, or its version is past the selector's end.
+	Members uint64 `protobuf:"varint,3,opt,name=members,proto3" json:"members,omitempty"`
+	Knotted uint64 `protobuf:"varint,4,opt,name=knotted,proto3" json:"knotted,omitempty"`
+	Bytes   uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The sum, over the members, of how many changes their transactions made.
+	Fellows uint64 `protobuf:"varint,6,opt,name=fellows,proto3" json:"fellows,omitempty"`
+	// Those of all groups add up to zero if no member is missing.
+	Balance uint64 `protobuf:"fixed64,7,opt,name=balance,proto3" json:"balance,omitempty"`
+	First   uint64 `protobuf:"fixed64,8,opt,name=first,proto3" json:"first,omitempty"`
+	Singles bool   `protobuf:"varint,9,opt,name=singles,proto3" json:"singles,omitempty"`
+	// Some of their commit times, evenly spaced.
+	Samples []uint64 `protobuf:"fixed64,10,rep,packed,name=samples,proto3" json:"samples,omitempty"`
+	// These have members, encoded as in the driver's list.
+	PlainList     []byte `protobuf:"bytes,11,opt,name=plain_list,json=plainList,proto3" json:"plain_list,omitempty"`
+	KnottedList   []byte `protobuf:"bytes,12,opt,name=knotted_list,json=knottedList,proto3" json:"knotted_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Census) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *Census) GetTooMany() bool {
+	if x != nil {
+		return x.TooMany
+	}
+	return false
+}
+
+func (x *Census) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Census) GetKnotted() uint64 {
+	if x != nil {
+		return x.Knotted
+	}
+	return 0
+}
+
+func (x *Census) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Census) GetFellows() uint64 {
+	if x != nil {
+		return x.Fellows
+	}
+	return 0
+}
+
+func (x *Census) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *Census) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Census) GetSingles() bool {
+	if x != nil {
+		return x.Singles
+	}
+	return false
+}
+
+func (x *Census) GetSamples() []uint64 {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *Census) GetPlainList() []byte {
+	if x != nil {
+		return x.PlainList
+	}
+	return nil
+}
+
+func (x *Census) GetKnottedList() []byte {
+	if x != nil {
+		return x.KnottedList
+	}
+	return nil
+}
+
+// LinkTask has a leader store the ties of some batches, for the transactions that are units by themselves.
+type LinkTask struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rollback string                 `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Targets  *Targets               `protobuf:"bytes,2,opt,name=targets,proto3" json:"targets,omitempty"`
+	Links    *Links                 `protobuf:"bytes,3,opt,name=links,proto3" json:"links,omitempty"`
+	// The first batch, the last commit time before it, and that of each one.
+	Batch  uint32   `protobuf:"varint,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	After  uint64   `protobuf:"fixed64,5,opt,name=after,proto3" json:"after,omitempty"`
+	Bounds []uint64 `protobuf:"fixed64,6,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	// How many groups the driver knows of.
+	Groups        uint32 `protobuf:"varint,7,opt,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkTask) Reset() {
+	*x = LinkTask{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkTask) ProtoMessage() {}
+
+func (x *LinkTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkTask.ProtoReflect.Descriptor instead.
+func (*LinkTask) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LinkTask) GetRollback() string {
+	if x != nil {
+		return x.Rollback
+	}
+	return ""
+}
+
+func (x *LinkTask) GetTargets() *Targets {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *LinkTask) GetLinks() *Links {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *LinkTask) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *LinkTask) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LinkTask) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *LinkTask) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+type Linked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Done  bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// A member is missing, or a group has no room. No row of the attempt may be used.
+	Unfit bool   `protobuf:"varint,2,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Units uint64 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	Keys  uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	// All the members of the other transactions.
+	KnottedList   []byte `protobuf:"bytes,5,opt,name=knotted_list,json=knottedList,proto3" json:"knotted_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Linked) Reset() {
+	*x = Linked{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Linked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Linked) ProtoMessage() {}
+
+func (x *Linked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Linked.ProtoReflect.Descriptor instead.
+func (*Linked) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Linked) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *Linked) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
+}
+
+func (x *Linked) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *Linked) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *Linked) GetKnottedList() []byte {
+	if x != nil {
+		return x.KnottedList
+	}
+	return nil
+}
+
+// LinkProgress counts members.
+type LinkProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Found         uint64                 `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	Linked        uint64                 `protobuf:"varint,2,opt,name=linked,proto3" json:"linked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkProgress) Reset() {
+	*x = LinkProgress{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkProgress) ProtoMessage() {}
+
+func (x *LinkProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkProgress.ProtoReflect.Descriptor instead.
+func (*LinkProgress) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LinkProgress) GetFound() uint64 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *LinkProgress) GetLinked() uint64 {
+	if x != nil {
+		return x.Linked
+	}
+	return 0
+}
+
+// BatchTask has a leader revert those of a batch's units that can be.
+type BatchTask struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Order      *DecideRequest         `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	Batch      uint32                 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	SplitLarge bool                   `protobuf:"varint,3,opt,name=split_large,json=splitLarge,proto3" json:"split_large,omitempty"`
+	// From the tallies that the driver began with.
+	Large         []*UnitOfBatch `protobuf:"bytes,4,rep,name=large,proto3" json:"large,omitempty"`
+	Groups        uint32         `protobuf:"varint,5,opt,name=groups,proto3" json:"groups,omitempty"`
+	Call          uint64         `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchTask) Reset() {
+	*x = BatchTask{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchTask) ProtoMessage() {}
+
+func (x *BatchTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchTask.ProtoReflect.Descriptor instead.
+func (*BatchTask) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BatchTask) GetOrder() *DecideRequest {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *BatchTask) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *BatchTask) GetSplitLarge() bool {
+	if x != nil {
+		return x.SplitLarge
+	}
+	return false
+}
+
+func (x *BatchTask) GetLarge() []*UnitOfBatch {
+	if x != nil {
+		return x.Large
+	}
+	return nil
+}
+
+func (x *BatchTask) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *BatchTask) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+type BatchDone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Done          bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	Left          *Leftovers             `protobuf:"bytes,2,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchDone) Reset() {
+	*x = BatchDone{}
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchDone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchDone) ProtoMessage() {}
+
+func (x *BatchDone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchDone.ProtoReflect.Descriptor instead.
+func (*BatchDone) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BatchDone) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *BatchDone) GetLeft() *Leftovers {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 // JudgeRequest asks a group what would become of its keys in a batch.
 type JudgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -513,7 +1085,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +1097,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +1110,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{6}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JudgeRequest) GetOrder() *DecideRequest {
@@ -591,7 +1163,7 @@ type Judged struct {
 
 func (x *Judged) Reset() {
 	*x = Judged{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +1175,7 @@ func (x *Judged) String() string {
 func (*Judged) ProtoMessage() {}
 
 func (x *Judged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +1188,7 @@ func (x *Judged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judged.ProtoReflect.Descriptor instead.
 func (*Judged) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{7}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Judged) GetTie() *Tie {
@@ -701,7 +1273,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +1285,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +1298,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{8}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JudgeResponse) GetDone() bool {
@@ -765,7 +1337,7 @@ type Leftovers struct {
 
 func (x *Leftovers) Reset() {
 	*x = Leftovers{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +1349,7 @@ func (x *Leftovers) String() string {
 func (*Leftovers) ProtoMessage() {}
 
 func (x *Leftovers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +1362,7 @@ func (x *Leftovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftovers.ProtoReflect.Descriptor instead.
 func (*Leftovers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leftovers) GetHeld() []uint32 {
@@ -827,7 +1399,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1411,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1424,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloseRequest) GetOrder() *DecideRequest {
@@ -894,7 +1466,7 @@ type CloseResponse struct {
 
 func (x *CloseResponse) Reset() {
 	*x = CloseResponse{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1478,7 @@ func (x *CloseResponse) String() string {
 func (*CloseResponse) ProtoMessage() {}
 
 func (x *CloseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1491,7 @@ func (x *CloseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseResponse.ProtoReflect.Descriptor instead.
 func (*CloseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CloseResponse) GetDone() bool {
@@ -956,7 +1528,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1540,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1553,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revert) GetHead() uint64 {
@@ -1059,7 +1631,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1643,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1656,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Undo) GetOrder() *DecideRequest {
@@ -1116,7 +1688,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1700,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1713,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExamineRequest) GetScope() *Scope {
@@ -1213,7 +1785,7 @@ type Examined struct {
 
 func (x *Examined) Reset() {
 	*x = Examined{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1797,7 @@ func (x *Examined) String() string {
 func (*Examined) ProtoMessage() {}
 
 func (x *Examined) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1810,7 @@ func (x *Examined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Examined.ProtoReflect.Descriptor instead.
 func (*Examined) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Examined) GetKey() string {
@@ -1369,7 +1941,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1953,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1966,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExamineResponse) GetKeys() []*Examined {
@@ -1432,7 +2004,7 @@ type Draft struct {
 
 func (x *Draft) Reset() {
 	*x = Draft{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +2016,7 @@ func (x *Draft) String() string {
 func (*Draft) ProtoMessage() {}
 
 func (x *Draft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +2029,7 @@ func (x *Draft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draft.ProtoReflect.Descriptor instead.
 func (*Draft) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Draft) GetReplaces() uint64 {
@@ -1563,7 +2135,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +2147,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_unit_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +2160,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Settlement) GetRollback() string {
@@ -1684,7 +2256,55 @@ const file_internal_rollback_rollbackpb_unit_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x03(\v2#.recant.rollback.LinkRows.RowsEntryR\x04rows\x1a7\n" +
 	"\tRowsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8a\x01\n" +
+	"\rCensusRequest\x12\x1a\n" +
+	"\brollback\x18\x01 \x01(\tR\brollback\x122\n" +
+	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x06R\x05after\x12\x13\n" +
+	"\x05up_to\x18\x04 \x01(\x06R\x04upTo\"\xc1\x02\n" +
+	"\x06Census\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x19\n" +
+	"\btoo_many\x18\x02 \x01(\bR\atooMany\x12\x18\n" +
+	"\amembers\x18\x03 \x01(\x04R\amembers\x12\x18\n" +
+	"\aknotted\x18\x04 \x01(\x04R\aknotted\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\afellows\x18\x06 \x01(\x04R\afellows\x12\x18\n" +
+	"\abalance\x18\a \x01(\x06R\abalance\x12\x14\n" +
+	"\x05first\x18\b \x01(\x06R\x05first\x12\x18\n" +
+	"\asingles\x18\t \x01(\bR\asingles\x12\x18\n" +
+	"\asamples\x18\n" +
+	" \x03(\x06R\asamples\x12\x1d\n" +
+	"\n" +
+	"plain_list\x18\v \x01(\fR\tplainList\x12!\n" +
+	"\fknotted_list\x18\f \x01(\fR\vknottedList\"\xe4\x01\n" +
+	"\bLinkTask\x12\x1a\n" +
+	"\brollback\x18\x01 \x01(\tR\brollback\x122\n" +
+	"\atargets\x18\x02 \x01(\v2\x18.recant.rollback.TargetsR\atargets\x12,\n" +
+	"\x05links\x18\x03 \x01(\v2\x16.recant.rollback.LinksR\x05links\x12\x14\n" +
+	"\x05batch\x18\x04 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x06R\x05after\x12\x16\n" +
+	"\x06bounds\x18\x06 \x03(\x06R\x06bounds\x12\x16\n" +
+	"\x06groups\x18\a \x01(\rR\x06groups\"\x7f\n" +
+	"\x06Linked\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x14\n" +
+	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\x04R\x05units\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\x04R\x04keys\x12!\n" +
+	"\fknotted_list\x18\x05 \x01(\fR\vknottedList\"<\n" +
+	"\fLinkProgress\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x16\n" +
+	"\x06linked\x18\x02 \x01(\x04R\x06linked\"\xd8\x01\n" +
+	"\tBatchTask\x124\n" +
+	"\x05order\x18\x01 \x01(\v2\x1e.recant.rollback.DecideRequestR\x05order\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x1f\n" +
+	"\vsplit_large\x18\x03 \x01(\bR\n" +
+	"splitLarge\x122\n" +
+	"\x05large\x18\x04 \x03(\v2\x1c.recant.rollback.UnitOfBatchR\x05large\x12\x16\n" +
+	"\x06groups\x18\x05 \x01(\rR\x06groups\x12\x12\n" +
+	"\x04call\x18\x06 \x01(\x06R\x04call\"O\n" +
+	"\tBatchDone\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12.\n" +
+	"\x04left\x18\x02 \x01(\v2\x1a.recant.rollback.LeftoversR\x04left\"\x84\x01\n" +
 	"\fJudgeRequest\x124\n" +
 	"\x05order\x18\x01 \x01(\v2\x1e.recant.rollback.DecideRequestR\x05order\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x14\n" +
@@ -1808,7 +2428,7 @@ func file_internal_rollback_rollbackpb_unit_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_unit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_unit_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_rollback_rollbackpb_unit_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_rollback_rollbackpb_unit_proto_goTypes = []any{
 	(ExamineRequest_Purpose)(0), // 0: recant.rollback.ExamineRequest.Purpose
 	(*Member)(nil),              // 1: recant.rollback.Member
@@ -1817,57 +2437,72 @@ var file_internal_rollback_rollbackpb_unit_proto_goTypes = []any{
 	(*Tie)(nil),                 // 4: recant.rollback.Tie
 	(*Ties)(nil),                // 5: recant.rollback.Ties
 	(*LinkRows)(nil),            // 6: recant.rollback.LinkRows
-	(*JudgeRequest)(nil),        // 7: recant.rollback.JudgeRequest
-	(*Judged)(nil),              // 8: recant.rollback.Judged
-	(*JudgeResponse)(nil),       // 9: recant.rollback.JudgeResponse
-	(*Leftovers)(nil),           // 10: recant.rollback.Leftovers
-	(*CloseRequest)(nil),        // 11: recant.rollback.CloseRequest
-	(*CloseResponse)(nil),       // 12: recant.rollback.CloseResponse
-	(*Revert)(nil),              // 13: recant.rollback.Revert
-	(*Undo)(nil),                // 14: recant.rollback.Undo
-	(*ExamineRequest)(nil),      // 15: recant.rollback.ExamineRequest
-	(*Examined)(nil),            // 16: recant.rollback.Examined
-	(*ExamineResponse)(nil),     // 17: recant.rollback.ExamineResponse
-	(*Draft)(nil),               // 18: recant.rollback.Draft
-	(*Settlement)(nil),          // 19: recant.rollback.Settlement
-	nil,                         // 20: recant.rollback.LinkRows.RowsEntry
-	(recantpb.Op)(0),            // 21: recant.v1.Op
-	(*Targets)(nil),             // 22: recant.rollback.Targets
-	(*DecideRequest)(nil),       // 23: recant.rollback.DecideRequest
-	(recantpb.Outcome)(0),       // 24: recant.v1.Outcome
-	(*Scope)(nil),               // 25: recant.rollback.Scope
-	(recantpb.ResolveAction)(0), // 26: recant.v1.ResolveAction
-	(*recantpb.Conflict)(nil),   // 27: recant.v1.Conflict
-	(*Author)(nil),              // 28: recant.rollback.Author
+	(*CensusRequest)(nil),       // 7: recant.rollback.CensusRequest
+	(*Census)(nil),              // 8: recant.rollback.Census
+	(*LinkTask)(nil),            // 9: recant.rollback.LinkTask
+	(*Linked)(nil),              // 10: recant.rollback.Linked
+	(*LinkProgress)(nil),        // 11: recant.rollback.LinkProgress
+	(*BatchTask)(nil),           // 12: recant.rollback.BatchTask
+	(*BatchDone)(nil),           // 13: recant.rollback.BatchDone
+	(*JudgeRequest)(nil),        // 14: recant.rollback.JudgeRequest
+	(*Judged)(nil),              // 15: recant.rollback.Judged
+	(*JudgeResponse)(nil),       // 16: recant.rollback.JudgeResponse
+	(*Leftovers)(nil),           // 17: recant.rollback.Leftovers
+	(*CloseRequest)(nil),        // 18: recant.rollback.CloseRequest
+	(*CloseResponse)(nil),       // 19: recant.rollback.CloseResponse
+	(*Revert)(nil),              // 20: recant.rollback.Revert
+	(*Undo)(nil),                // 21: recant.rollback.Undo
+	(*ExamineRequest)(nil),      // 22: recant.rollback.ExamineRequest
+	(*Examined)(nil),            // 23: recant.rollback.Examined
+	(*ExamineResponse)(nil),     // 24: recant.rollback.ExamineResponse
+	(*Draft)(nil),               // 25: recant.rollback.Draft
+	(*Settlement)(nil),          // 26: recant.rollback.Settlement
+	nil,                         // 27: recant.rollback.LinkRows.RowsEntry
+	(recantpb.Op)(0),            // 28: recant.v1.Op
+	(*Targets)(nil),             // 29: recant.rollback.Targets
+	(*Links)(nil),               // 30: recant.rollback.Links
+	(*DecideRequest)(nil),       // 31: recant.rollback.DecideRequest
+	(*UnitOfBatch)(nil),         // 32: recant.rollback.UnitOfBatch
+	(recantpb.Outcome)(0),       // 33: recant.v1.Outcome
+	(*Scope)(nil),               // 34: recant.rollback.Scope
+	(recantpb.ResolveAction)(0), // 35: recant.v1.ResolveAction
+	(*recantpb.Conflict)(nil),   // 36: recant.v1.Conflict
+	(*Author)(nil),              // 37: recant.rollback.Author
 }
 var file_internal_rollback_rollbackpb_unit_proto_depIdxs = []int32{
-	21, // 0: recant.rollback.Member.op:type_name -> recant.v1.Op
+	28, // 0: recant.rollback.Member.op:type_name -> recant.v1.Op
 	1,  // 1: recant.rollback.Members.members:type_name -> recant.rollback.Member
-	22, // 2: recant.rollback.Members.targets:type_name -> recant.rollback.Targets
-	22, // 3: recant.rollback.MembersRequest.targets:type_name -> recant.rollback.Targets
-	21, // 4: recant.rollback.Tie.op:type_name -> recant.v1.Op
+	29, // 2: recant.rollback.Members.targets:type_name -> recant.rollback.Targets
+	29, // 3: recant.rollback.MembersRequest.targets:type_name -> recant.rollback.Targets
+	28, // 4: recant.rollback.Tie.op:type_name -> recant.v1.Op
 	4,  // 5: recant.rollback.Ties.ties:type_name -> recant.rollback.Tie
-	20, // 6: recant.rollback.LinkRows.rows:type_name -> recant.rollback.LinkRows.RowsEntry
-	23, // 7: recant.rollback.JudgeRequest.order:type_name -> recant.rollback.DecideRequest
-	4,  // 8: recant.rollback.Judged.tie:type_name -> recant.rollback.Tie
-	24, // 9: recant.rollback.Judged.outcome:type_name -> recant.v1.Outcome
-	8,  // 10: recant.rollback.JudgeResponse.keys:type_name -> recant.rollback.Judged
-	23, // 11: recant.rollback.CloseRequest.order:type_name -> recant.rollback.DecideRequest
-	10, // 12: recant.rollback.CloseRequest.batches:type_name -> recant.rollback.Leftovers
-	23, // 13: recant.rollback.Undo.order:type_name -> recant.rollback.DecideRequest
-	25, // 14: recant.rollback.ExamineRequest.scope:type_name -> recant.rollback.Scope
-	26, // 15: recant.rollback.ExamineRequest.action:type_name -> recant.v1.ResolveAction
-	0,  // 16: recant.rollback.ExamineRequest.purpose:type_name -> recant.rollback.ExamineRequest.Purpose
-	27, // 17: recant.rollback.Examined.conflict:type_name -> recant.v1.Conflict
-	1,  // 18: recant.rollback.Examined.members:type_name -> recant.rollback.Member
-	18, // 19: recant.rollback.Examined.draft:type_name -> recant.rollback.Draft
-	16, // 20: recant.rollback.ExamineResponse.keys:type_name -> recant.rollback.Examined
-	28, // 21: recant.rollback.Settlement.author:type_name -> recant.rollback.Author
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 6: recant.rollback.LinkRows.rows:type_name -> recant.rollback.LinkRows.RowsEntry
+	29, // 7: recant.rollback.CensusRequest.targets:type_name -> recant.rollback.Targets
+	29, // 8: recant.rollback.LinkTask.targets:type_name -> recant.rollback.Targets
+	30, // 9: recant.rollback.LinkTask.links:type_name -> recant.rollback.Links
+	31, // 10: recant.rollback.BatchTask.order:type_name -> recant.rollback.DecideRequest
+	32, // 11: recant.rollback.BatchTask.large:type_name -> recant.rollback.UnitOfBatch
+	17, // 12: recant.rollback.BatchDone.left:type_name -> recant.rollback.Leftovers
+	31, // 13: recant.rollback.JudgeRequest.order:type_name -> recant.rollback.DecideRequest
+	4,  // 14: recant.rollback.Judged.tie:type_name -> recant.rollback.Tie
+	33, // 15: recant.rollback.Judged.outcome:type_name -> recant.v1.Outcome
+	15, // 16: recant.rollback.JudgeResponse.keys:type_name -> recant.rollback.Judged
+	31, // 17: recant.rollback.CloseRequest.order:type_name -> recant.rollback.DecideRequest
+	17, // 18: recant.rollback.CloseRequest.batches:type_name -> recant.rollback.Leftovers
+	31, // 19: recant.rollback.Undo.order:type_name -> recant.rollback.DecideRequest
+	34, // 20: recant.rollback.ExamineRequest.scope:type_name -> recant.rollback.Scope
+	35, // 21: recant.rollback.ExamineRequest.action:type_name -> recant.v1.ResolveAction
+	0,  // 22: recant.rollback.ExamineRequest.purpose:type_name -> recant.rollback.ExamineRequest.Purpose
+	36, // 23: recant.rollback.Examined.conflict:type_name -> recant.v1.Conflict
+	1,  // 24: recant.rollback.Examined.members:type_name -> recant.rollback.Member
+	25, // 25: recant.rollback.Examined.draft:type_name -> recant.rollback.Draft
+	23, // 26: recant.rollback.ExamineResponse.keys:type_name -> recant.rollback.Examined
+	37, // 27: recant.rollback.Settlement.author:type_name -> recant.rollback.Author
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_unit_proto_init() }
@@ -1883,7 +2518,7 @@ func file_internal_rollback_rollbackpb_unit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_unit_proto_rawDesc), len(file_internal_rollback_rollbackpb_unit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,9 @@ func ExtraRows(l *pb.Links) string { return l.GetRows() + extraTag }
 // WholeLinksRow is the last of them that each group stores.
 func WholeLinksRow(l *pb.Links) string { return l.GetRows() + wholeTag }
 
+// IsWholeLinksRow is for one of LinkRows.
+func IsWholeLinksRow(name string) bool { return path.Base(name) == wholeTag }
+
 // ReadTies returns a group's keys in a batch.
 func ReadTies(rows Reader, l *pb.Links, batch uint32) ([]*pb.Tie, error) {
 	value, err := rows.Row(store.Rollbacks, TieRow(l, batch))
@@ -64,6 +67,17 @@ func ListOf(versions []hlc.Timestamp) (value []byte) {
 		value, last = binary.AppendUvarint(value, uint64(version-last)), version
 	}
 	return value
+}
+
+// ListIn is the inverse of ListOf.
+func ListIn(value []byte) (versions []hlc.Timestamp, _ error) {
+	for version, err := range Listed(func(yield func(store.Row, error) bool) { yield(store.Row{Value: value}, nil) }) {
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, version)
+	}
+	return versions, nil
 }
 
 // Listed yields the versions in some rows that ListOf made.

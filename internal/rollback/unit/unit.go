@@ -65,6 +65,9 @@ func (g *Graph) Add(m *Member) {
 // Transactions returns how many there are.
 func (g *Graph) Transactions() int { return len(g.txns) }
 
+// Members returns how many have been added.
+func (g *Graph) Members() int { return g.members }
+
 const (
 	// entryBytes is about what a transaction takes in all, or an entry in one of the maps.
 	entryBytes = 40

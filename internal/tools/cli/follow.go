@@ -131,7 +131,8 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 	}
 	add(starter(r) != "", "Started by", "%s", r.StartedBy)
 	add(r.PlannedBy != "" && r.PlannedBy != starter(r), "Planned by", "%s", r.PlannedBy)
-	add(r.Units.GetLinking(), "Transactions", "being found")
+	add(r.Units.GetLinking() && r.Units.ChangesFound == 0, "Transactions", "being found")
+	add(r.Units.GetChangesFound() > 0, "Transactions", "being linked: %d of %s so far", r.Units.GetChangesLinked(), counted(r.Units.GetChangesFound(), "change"))
 	add(r.Deciding != nil, "Deciding", "%s", decidingText(r.Deciding))
 	add(r.Tracing != nil, "Tracing", "%s", tracingText(r.Tracing))
 	add(r.Reason != "", "Reason", "%s", r.Reason)

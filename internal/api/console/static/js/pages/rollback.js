@@ -144,7 +144,7 @@ function overview(rollback) {
     ['Suspended', rollback.suspend_actor && [h('bdi', actorsOf(rollback).join(', ') || 'Its actor'), ', when this was created']],
     ['Undone by', rollbackLinks(undoneBy)], ['Brings back targets of', rollbackLinks(rollback.brings_back)],
     ['Traced to (UTC)', rollback.traced_to && time(rollback.traced_to)],
-    ['Transactions', units?.linking ? 'Being found' : units?.count > 0 && `${count(units.transactions)}, in ${plural(units.count, 'unit')}`],
+    ['Transactions', units?.changes_found ? `Being linked: ${count(units.changes_linked ?? 0)} of ${plural(units.changes_found, 'change')} so far` : units?.linking ? 'Being found' : units?.count > 0 && `${count(units.transactions)}, in ${plural(units.count, 'unit')}`],
     ['Deciding', rollback.deciding && decidingText(rollback.deciding)],
     ['Tracing', rollback.tracing && tracingText(rollback.tracing)],
     ['History', !plan && h('a', { href: href('audit', { rollback: id }) }, 'Its changes in Audit')],

@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
@@ -37,6 +39,7 @@ var (
 	groups    = flag.Int("groups", 12, "their groups")
 	size      = flag.Int("size", 200_000, "their conflicts, or targets")
 	basePort  = flag.Int("port", 0, "their first port")
+	profiles  = flag.String("profiles", "", "a folder for the nodes' profiles of the first seconds of each undo")
 )
 
 // processes is a cluster of them, and an operator.
@@ -114,6 +117,7 @@ func creation(key string, n int) client.Write {
 
 // undo reports the time that it takes, and the nodes' CPU time: of all, and of the busiest.
 func (p processes) undo(b *testing.B, job string, dry bool) *recantpb.Rollback {
+	defer p.profile(b)()
 	before, began := p.cpu(b), time.Now()
 	status, err := p.CreateRollback(b.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: job}, DryRun: dry})
 	must(b, err)
@@ -136,6 +140,23 @@ func (p processes) undo(b *testing.B, job string, dry bool) *recantpb.Rollback {
 		}
 	}
 	return status
+}
+
+// profile begins one of every node, if that has been asked for.
+func (p processes) profile(b *testing.B) (await func()) {
+	var calls errgroup.Group
+	for _, n := range p.Nodes {
+		if *profiles == "" {
+			break
+		}
+		calls.Go(func() error {
+			log, _ := os.ReadFile(p.LogPath(n.Name))
+			address := regexp.MustCompile(`profiles.*(127\.0\.0\.1:\d+)`).FindSubmatch(log)[1]
+			file := filepath.Join(*profiles, path.Base(b.Name())+"-"+n.Name+".prof")
+			return exec.CommandContext(b.Context(), "curl", "-sSo", file, string(address)+"/debug/pprof/profile?seconds=6").Run()
+		})
+	}
+	return func() { must(b, calls.Wait()) }
 }
 
 func (p processes) cpu(b *testing.B) (seconds []float64) {

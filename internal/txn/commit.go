@@ -57,7 +57,7 @@ func (c *Coordinator) CommitEach(ctx context.Context, bulk bool, transactions it
 			refused = errNotBegun
 		}
 		if runs = append(runs, r); bulk && admitted <= 0 && refused == nil {
-			admitted, refused = maxCallMembers, c.host.Budget.Bulk(ctx, func() error { return nil })
+			admitted, refused = maxCallMembers, c.takeTurn(ctx)
 		}
 		if admitted -= len(r.Members); refused != nil {
 			r.end(failed(refused))
@@ -74,6 +74,15 @@ func (c *Coordinator) CommitEach(ctx context.Context, bulk bool, transactions it
 			r.end(failed(errStopping))
 		}
 	}
+	return resultsOf(ctx, runs)
+}
+
+// takeTurn is for one call's worth of bulk members.
+func (c *Coordinator) takeTurn(ctx context.Context) error {
+	return c.host.Budget.Bulk(ctx, func() error { return nil })
+}
+
+func resultsOf(ctx context.Context, runs []*run) []Result {
 	results := make([]Result, len(runs))
 	for i, r := range runs {
 		results[i] = r.wait(ctx)

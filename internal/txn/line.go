@@ -60,19 +60,27 @@ func (c *Coordinator) line(id lineID) *line {
 	return l.(*line)
 }
 
+func newPending(step *txnpb.Step) *pending { return &pending{step, make(chan *txnpb.Answer, 1)} }
+
 func (l *line) send(step *txnpb.Step) *pending {
-	p := &pending{step, make(chan *txnpb.Answer, 1)}
+	p := newPending(step)
+	l.enqueue(p)
+	return p
+}
+
+func (l *line) enqueue(steps ...*pending) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.senders < window {
+	for range min(window-l.senders, len(steps)) {
 		if !l.hub.work.Go(l.drain) {
-			p.answer <- &txnpb.Answer{Error: errStopping}
-			return p
+			for _, p := range steps {
+				p.answer <- &txnpb.Answer{Error: errStopping}
+			}
+			return
 		}
 		l.senders++
 	}
-	l.queue = append(l.queue, p)
-	return p
+	l.queue = append(l.queue, steps...)
 }
 
 func (l *line) drain() {

@@ -39,6 +39,8 @@ type run struct {
 	*Coordinator
 	*Transaction
 	isBulk bool
+	// wave is nil, or has room for the first attempt.
+	wave *wave
 	// written has the keys of the writes, the anchor first.
 	written []string
 	anchor  *Member
@@ -107,7 +109,7 @@ func (r *run) commit(ctx context.Context) Result {
 	r.ticket = locks.Ticket{Since: r.router.Clock().Now(), ID: rand.Uint64()}
 	for {
 		result, err := r.attempt(ctx, r.plan())
-		switch {
+		switch r.leaveWave(); {
 		case err == nil:
 			return result
 		case errors.Is(err, errBusy):
@@ -120,7 +122,7 @@ func (r *run) commit(ctx context.Context) Result {
 
 // mayRepeatAfter pauses first. The router has already been patient with a group that is unavailable.
 func (r *run) mayRepeatAfter(err error) bool {
-	if errors.Is(err, route.ErrDivided) {
+	if r.leaveWave(); errors.Is(err, route.ErrDivided) {
 		return true
 	}
 	e := recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)
@@ -136,7 +138,7 @@ func (r *run) attempt(ctx context.Context, parts []part) (Result, error) {
 	if err := r.awaitKeys(ctx, parts); err != nil {
 		return Result{}, err
 	}
-	if r.isBulk {
+	if r.isBulk && r.wave == nil {
 		weight := r.bulkWeight()
 		queued := time.Now()
 		if err := r.bulk.Acquire(ctx, weight); err != nil {
@@ -205,10 +207,11 @@ func (r *run) awaitKeys(ctx context.Context, parts []part) error {
 
 // prepare returns the joined votes of some parts, and those that may now hold a lock.
 func (r *run) prepare(a *txnpb.Attempt, parts []part) (vote *Vote, locked []part, err error) {
-	sent := make([]*pending, len(parts))
+	lines, steps := make([]*line, len(parts)), make([]*txnpb.Step, len(parts))
 	for i, p := range parts {
-		sent[i] = p.send(&txnpb.Step{Op: txnpb.Op_OP_PREPARE, Attempt: a, Want: p.want})
+		lines[i], steps[i] = p.line, &txnpb.Step{Op: txnpb.Op_OP_PREPARE, Attempt: a, Want: p.want}
 	}
+	sent := r.sendAll(lines, steps)
 	vote = &Vote{Reads: slices.Clip(r.Reads), After: uint64(r.After)}
 	for i, p := range parts {
 		switch answer := sent[i].wait(); {
@@ -247,10 +250,10 @@ func join(vote, other *Vote) {
 
 // decide takes even a refusal to the anchor's group, as an earlier attempt may have had another outcome.
 func (r *run) decide(a *txnpb.Attempt, own part, vote *Vote) (*txnpb.Verdict, error) {
-	answer := own.send(&txnpb.Step{Op: txnpb.Op_OP_DECIDE, Attempt: a, Want: own.want, Vote: vote, Keys: r.written}).wait()
+	answer := r.sendAll([]*line{own.line}, []*txnpb.Step{{Op: txnpb.Op_OP_DECIDE, Attempt: a, Want: own.want, Vote: vote, Keys: r.written}})[0].wait()
 	switch {
 	case isUnknown(answer.Error):
-		for {
+		for r.leaveWave(); ; {
 			switch asked := r.askThrough(0, a); {
 			case asked.Verdict.GetCommit() != 0:
 				return asked.Verdict, nil
@@ -304,15 +307,16 @@ func (r *run) finish(a *txnpb.Attempt, verdict *txnpb.Verdict) Result {
 
 // finishParts leaves out those whose versions are known.
 func (r *run) finishParts(a *txnpb.Attempt, verdict *txnpb.Verdict) (err error) {
-	var sent []*pending
+	var lines []*line
+	var steps []*txnpb.Step
 	for _, p := range r.plan() {
 		if keys := keysWritten(p.want.Members); len(keys) == 0 {
 			p.send(finishing(a, verdict, nil))
 		} else if r.versions[keys[0]] == 0 {
-			sent = append(sent, p.send(finishing(a, verdict, keys)))
+			lines, steps = append(lines, p.line), append(steps, finishing(a, verdict, keys))
 		}
 	}
-	for _, s := range sent {
+	for _, s := range r.sendAll(lines, steps) {
 		switch answer := s.wait(); {
 		case answer.Error != nil:
 			err = answer.Error

@@ -143,7 +143,7 @@ func (d *unitDriver) attempt(ctx context.Context, batch uint32, units []uint32, 
 	for i, b := range bundles.all {
 		undos[i] = &txn.Transaction{Header: header, After: hlc.Timestamp(order.GetOrder()), Members: b.members(), Work: b.work}
 	}
-	for i, result := range d.undos.Commit(ctx, true, undos) {
+	for i, result := range d.undos.CommitTogether(ctx, undos) {
 		if result.Err != nil {
 			again, err = append(again, bundles.all[i].units...), result.Err
 		}

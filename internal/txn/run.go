@@ -83,13 +83,15 @@ type part struct {
 // plan sorts the members by group. The anchor comes first.
 func (r *run) plan() (parts []part) {
 	layout := r.router.Layout()
+	wants := map[cluster.GroupID]*txnpb.Want{}
 	add := func(m *Member) {
 		g := layout.GroupOf(m.Key)
-		i := slices.IndexFunc(parts, func(p part) bool { return p.group == g })
-		if i < 0 {
-			i, parts = len(parts), append(parts, part{r.lineTo(g, r.isBulk), r.newWant()})
+		want := wants[g]
+		if want == nil {
+			want = r.newWant()
+			wants[g], parts = want, append(parts, part{r.lineTo(g, r.isBulk), want})
 		}
-		parts[i].want.Members = append(parts[i].want.Members, m)
+		want.Members = append(want.Members, m)
 	}
 	add(r.anchor)
 	for _, m := range r.Members {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A wave has about waveMembers at most.
-	waveMembers = 20 << 10
+	waveMembers = 40 << 10
 	// No step waits longer than waveWaits for the others, so a group that is down holds up only those who need it.
 	waveWaits = 100 * time.Millisecond
 )

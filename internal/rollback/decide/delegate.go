@@ -16,8 +16,8 @@ import (
 // To the groups, each is a driver like any that may have been deposed: a revert commits only if its keys are as they were
 // judged, its order stands and its batch is not closed. So any number may be at work on one batch. Only the driver closes it.
 
-// groupsPerBatch sets how many batches are under way in a large cluster. A group then has about 4,000 keys in them.
-const groupsPerBatch = 4
+// groupsPerBatch sets how many batches are under way in a large cluster. A group then has about 5,000 keys in them.
+const groupsPerBatch = 6
 
 var errUnheardSplit = errors.New("this node has yet to hear of a split that the driver knows")
 

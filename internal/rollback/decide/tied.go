@@ -191,22 +191,33 @@ func (s *Decider) handleClose(ctx context.Context, r *replica.Replica, req *pb.C
 	tally, _, err := working(ctx, s, r, req.GetOrder(), func(g *Group) *fanout.Long[*pb.Tally] { return &g.closing }, req.GetCall(),
 		func(ctx context.Context, w *worker) (_ *pb.Tally, err error) {
 			for err == nil && req.GetFirst() <= w.tally.GetBatch() && w.tally.GetBatch() < end {
-				err = w.closeBatch(ctx, req.GetFirst(), req.GetBatches()[w.tally.GetBatch()-req.GetFirst()])
+				err = w.closeNext(ctx, req)
 			}
 			return w.finish(ctx, err)
 		})
 	return &pb.CloseResponse{Done: tally != nil && (tally.GetBatch() >= end || tally.GetBatch() < req.GetFirst()), Batch: tally.GetBatch()}, err
 }
 
-// closeBatch is for the batch at the cursor. Every group has closed those before first.
-func (w *worker) closeBatch(ctx context.Context, first uint32, left *pb.Leftovers) error {
-	ties, err := table.ReadTies(w.replica.Store(), w.req.GetTargets().GetLinks(), w.tally.GetBatch())
-	if err != nil {
-		return err
+// closeNext closes batches from the cursor on, up to the first in which the group has keys left.
+func (w *worker) closeNext(ctx context.Context, req *pb.CloseRequest) error {
+	for batch, fromKey := w.tally.GetBatch(), w.tally.GetBatchKey(); ; batch, fromKey = batch+1, "" {
+		ties, err := table.ReadTies(w.replica.Store(), w.req.GetTargets().GetLinks(), batch)
+		if err := cmp.Or(err, w.job.Step(ctx)); err != nil {
+			return err
+		}
+		place := int(batch - req.GetFirst())
+		left := req.GetBatches()[place]
+		ties = slices.DeleteFunc(ties, func(t *pb.Tie) bool {
+			return t.GetKey() < fromKey || !has(left.GetHeld(), t.GetUnit()) && !has(left.GetApart(), t.GetUnit())
+		})
+		if len(ties) > 0 || place == len(req.GetBatches())-1 {
+			return w.closeBatch(ctx, req.GetFirst(), batch, ties, left)
+		}
 	}
-	ties = slices.DeleteFunc(ties, func(t *pb.Tie) bool {
-		return t.GetKey() < w.tally.GetBatchKey() || !has(left.GetHeld(), t.GetUnit()) && !has(left.GetApart(), t.GetUnit())
-	})
+}
+
+// closeBatch gives some keys their outcomes, and moves the cursor past their batch. Every group has closed those before first.
+func (w *worker) closeBatch(ctx context.Context, first, batch uint32, ties []*pb.Tie, left *pb.Leftovers) error {
 	if err := w.openTies(ctx, ties); err != nil {
 		return err
 	}
@@ -214,6 +225,7 @@ func (w *worker) closeBatch(ctx context.Context, first uint32, left *pb.Leftover
 		w.cases[i].held, w.cases[i].tied.large = has(left.GetHeld(), tie.GetUnit()), has(left.GetLarge(), tie.GetUnit())
 	}
 	return w.commit(ctx, func(_ *store.Writer, next *pb.Tally, done int) {
+		next.Batch = batch
 		next.Large = slices.DeleteFunc(next.GetLarge(), func(u *pb.UnitOfBatch) bool { return u.GetBatch() < first })
 		for _, c := range w.cases[:done] {
 			if !c.tied.reverted {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -21,6 +22,9 @@ import (
 
 // largeUnits is the number that stands, in every batch, for the keys of all units with too many.
 const largeUnits = 0
+
+// closeEvery lets batches share the commit that closes them in each group.
+const closeEvery = 250 * time.Millisecond
 
 // unitDriver takes a pass through its batches of units.
 type unitDriver struct {
@@ -68,12 +72,15 @@ func (s *Decider) decideUnits(ctx context.Context, rec *record.Record) error {
 		}
 	})
 	var ready []*pb.Leftovers
+	closedAt := time.Now()
 	for left := range reverted {
-		if ready = append(ready, left); (len(reverted) == 0 || len(ready) == batchesAtOnce) && ctx.Err() == nil {
+		ready = append(ready, left)
+		due := len(ready) == batchesAtOnce || first+uint32(len(ready)) == rec.Units.Batches || len(reverted) == 0 && time.Since(closedAt) > closeEvery
+		if due && ctx.Err() == nil {
 			if err = d.close(ctx, first, ready); err != nil {
 				stop()
 			}
-			first, ready = first+uint32(len(ready)), nil
+			first, ready, closedAt = first+uint32(len(ready)), nil, time.Now()
 		}
 	}
 	return cmp.Or(err, ctx.Err())

@@ -48,7 +48,7 @@ type entry struct {
 func (c *census) tail(e entry, size uint16) string { return c.list[e.end-uint32(size) : e.end] }
 
 // take fills a census, unless reserve refuses it the memory.
-func (c *census) take(ctx context.Context, job *budget.Job, end hlc.Timestamp, targets changes, reserve func(bytes int) bool) error {
+func (c *census) take(end hlc.Timestamp, targets changes, pace func(), reserve func(bytes int) bool) error {
 	var list []byte
 	sum := c.summary
 	for found, err := range targets {
@@ -75,12 +75,10 @@ func (c *census) take(ctx context.Context, job *budget.Job, end hlc.Timestamp, t
 		} else {
 			firstAt[c.tail(e, e.keySize)] = int32(i)
 		}
-		if err := job.Step(ctx); err != nil {
-			return err
-		}
+		pace()
 	}
 	slices.SortFunc(c.entries, func(a, b entry) int {
-		_ = job.Step(ctx) // its error lasts
+		pace()
 		return cmp.Compare(a.commit, b.commit)
 	})
 	for i, e := range c.entries {
@@ -92,7 +90,7 @@ func (c *census) take(ctx context.Context, job *budget.Job, end hlc.Timestamp, t
 		}
 	}
 	sum.Members, sum.Bytes = uint64(len(c.entries)), uint64(len(list))
-	return ctx.Err()
+	return nil
 }
 
 // weightOf returns a number such that those of all a transaction's members add up to zero.
@@ -220,14 +218,14 @@ func (s *Linker) count(ctx context.Context, name censusName, targets *pb.Targets
 	}
 	job, set, reserved := s.budget.Start(budget.Rollback, name.rollback), target.SetOf(targets), 0
 	defer job.Pause()
-	err := c.take(ctx, job, set.End(), s.allNamed(ctx, job, r, set), func(bytes int) bool {
+	err := c.take(set.End(), s.allNamed(ctx, job, r, set), func() { _ = job.Step(ctx) }, func(bytes int) bool {
 		ok := s.censuses.reserve(bytes)
 		if ok {
 			reserved += bytes
 		}
 		return ok
 	})
-	if err != nil || c.summary.GetTooMany() {
+	if err = cmp.Or(err, ctx.Err()); err != nil || c.summary.GetTooMany() {
 		s.censuses.reserve(-reserved)
 		return c, err
 	}

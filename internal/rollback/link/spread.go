@@ -43,8 +43,12 @@ func (s *spread) units() uint64 {
 
 const (
 	// A task has about so many members at most, in so many bytes and batches.
-	taskMembers, taskBytes, taskBatches = 32 << 10, 2 << 20, 16
+	taskMembers, taskBytes, taskBatches = 32 << 10, 2 << 20, 12
 	leastTasksAtOnce                    = 4
+	// A task is a call and a commit for every group, so there is only one for each groupsPerTask, unless they would be too large.
+	groupsPerTask = 4
+	// A group has up to groupKeys in a batch. Those of them that it locks then fill about one fragment.
+	groupKeys = 320
 )
 
 var errUnfit = errors.New("the groups cannot link these transactions")
@@ -69,12 +73,12 @@ func (l *linking) planSpread(ctx context.Context) error {
 		return err
 	}
 	most := int(min(taskMembers, taskBytes*sum.Members/sum.Bytes))
-	bounds := cutBatches(groups, min(batchKeys, most))
+	bounds := cutBatches(groups, most)
 	l.Found.First, l.Found.Singles, l.Found.Batches = min(first, hlc.Timestamp(sum.First)), sum.Singles, uint32(len(bounds))
 	l.Room, l.Ranges, l.Unread = l.room, l.rt.Layout().Ranges, nil
 	l.Spread = &spread{
 		Rows: table.AttemptRows(l.rec.ID, rand.Uint64()), Bounds: table.ListOf(bounds), Members: sum.Members,
-		PerTask: max(min(taskBatches, most*len(bounds)/int(sum.Members), len(bounds)/len(l.Ranges)), 1),
+		PerTask: max(min(taskBatches, most*len(bounds)/int(sum.Members), groupsPerTask*len(bounds)/max(len(l.Ranges), groupsPerTask*leastTasksAtOnce)), 1),
 	}
 	return nil
 }
@@ -84,7 +88,7 @@ func isMostlyKnotted(sum *pb.Census) bool {
 	return sum.Members > batchKeys && sum.Knotted*(sum.Fellows/sum.Members) >= sum.Members
 }
 
-// cutBatches returns the last commit time of each. A batch ends once some group has a chunk's keys in it, or all have most.
+// cutBatches returns the last commit time of each. A batch ends once some group has groupKeys in it, or all have most.
 func cutBatches(groups []*pb.Census, most int) (bounds []hlc.Timestamp) {
 	type sample struct {
 		commit hlc.Timestamp
@@ -100,7 +104,7 @@ func cutBatches(groups []*pb.Census, most int) (bounds []hlc.Timestamp) {
 	inGroup, keys, full := make([]int, len(groups)), 0, false
 	for i, s := range samples {
 		inGroup[s.group], keys = inGroup[s.group]+sampleEvery, keys+sampleEvery
-		if full = full || inGroup[s.group]+sampleEvery > table.ChunkKeys || keys >= most; full && i+1 < len(samples) && samples[i+1].commit > s.commit {
+		if full = full || inGroup[s.group]+sampleEvery > groupKeys || keys >= most; full && i+1 < len(samples) && samples[i+1].commit > s.commit {
 			bounds, keys, full = append(bounds, s.commit), 0, false
 			clear(inGroup)
 		}

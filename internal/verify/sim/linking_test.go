@@ -3,6 +3,9 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,4 +70,98 @@ func TestLinkingOutlastsItsDrivers(t *testing.T) {
 			t.Errorf("%d records are left", len(left))
 		}
 	})
+}
+
+// charges is a job's transactions, each of a customer's account and lines. Some customers are charged twice, and so are knotted.
+type charges struct{ customers, lines, twiceEvery, editedEvery int }
+
+func (c charges) account(customer int) string { return fmt.Sprintf("account/%04d", customer) }
+
+func (c charges) post(s *scenario) {
+	var posts sync.WaitGroup
+	for turn := range 2 {
+		for customer := range c.customers {
+			if turn == 1 && customer%c.twiceEvery != 0 {
+				continue
+			}
+			txn := &recantpb.TransactRequest{Run: "bad", Writes: []*recantpb.Write{overwriting(c.account(customer), "1")}}
+			for _, key := range keysUnder(fmt.Sprintf("line/%04d/%d/", customer, turn), c.lines) {
+				txn.Writes = append(txn.Writes, overwriting(key, "1"))
+			}
+			posts.Go(func() { answer(s, api.Transact, txn) })
+			time.Sleep(time.Millisecond)
+		}
+		posts.Wait()
+	}
+	for customer := 0; customer < c.customers; customer += c.editedEvery {
+		answer(s, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{overwriting(c.account(customer), "2")}})
+	}
+}
+
+// requireUndone requires that the edited customers keep all their records, and the others none.
+func (c charges) requireUndone(s *scenario, undo *recantpb.Rollback) {
+	var transactions, kept int
+	left := map[int]int{}
+	for _, r := range answer(s, api.Scan, &recantpb.ScanRequest{Limit: recantpb.MaxPageRows}).Records {
+		if !strings.HasPrefix(r.Key, "_") {
+			customer, _ := strconv.Atoi(strings.Split(r.Key, "/")[1])
+			left[customer]++
+		}
+	}
+	for customer := range c.customers {
+		charged, want := 1, 0
+		if customer%c.twiceEvery == 0 {
+			charged++
+		}
+		if customer%c.editedEvery == 0 {
+			want = 1 + charged*c.lines
+		}
+		if transactions, kept = transactions+charged, kept+want; left[customer] != want {
+			s.t.Errorf("customer %d has %d records, and should have %d", customer, left[customer], want)
+		}
+	}
+	if u, n := undo.Units, undo.Counts; int(u.Transactions) != transactions || int(u.Count) != c.customers || u.Added != 0 ||
+		int(n.Targets) != transactions*(1+c.lines) || int(n.Conflict) != kept || int(n.Reverted) != c.customers+transactions*c.lines-kept {
+		s.t.Errorf("the units are %v, with %v", u, n)
+	}
+}
+
+// Slow syncs stretch the groups' linking and reverts, so that each meets lost leaders, and one or the other a split.
+func TestTheGroupsLinkAndRevertThroughFaults(t *testing.T) {
+	slow.Test(t)
+	for _, splitAt := range []int{1, 4} {
+		runScenario(t, withGroups(oneGroup(3), 3, 2), func(s *scenario) {
+			job := charges{customers: 300, lines: 9, twiceEvery: 7, editedEvery: 10}
+			job.post(s)
+			syncIn := func(d time.Duration) {
+				for _, m := range s.machines {
+					m.disk.SetSyncTime(d)
+				}
+			}
+			syncIn(150 * time.Millisecond)
+			id, shown := answer(s, api.CreateRollback, undoOfRun("bad")).Id, false
+			for fault := range 6 {
+				for range 10 {
+					status, _ := call(s.machines[fault%3], api.GetRollback, &recantpb.GetRollbackRequest{Id: id})
+					if u := status.GetUnits(); u.GetChangesLinked() > u.GetChangesFound() {
+						t.Errorf("the units are %v", u)
+					} else {
+						shown = shown || u.GetChangesLinked() > 0 && u.GetChangesLinked() < u.GetChangesFound()
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+				if m := s.machines[fault%3]; fault == splitAt {
+					s.splitInto(4)
+				} else {
+					m.kill()
+					m.start()
+					s.await(func() error { _, err := call(m, api.Scan, &recantpb.ScanRequest{Prefix: "none"}); return err })
+				}
+			}
+			syncIn(time.Millisecond)
+			if job.requireUndone(s, s.atItsEnd(id)); !shown {
+				t.Error("no status showed how far linking had come")
+			}
+		})
+	}
 }

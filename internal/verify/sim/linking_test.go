@@ -75,7 +75,7 @@ func TestLinkingOutlastsItsDrivers(t *testing.T) {
 // charges is a job's transactions, each of a customer's account and lines. Some customers are charged twice, and so are knotted.
 type charges struct{ customers, lines, twiceEvery, editedEvery int }
 
-func (c charges) account(customer int) string { return fmt.Sprintf("account/%04d", customer) }
+func (c charges) account(customer int) string { return fmt.Sprintf("customer/%04d/account", customer) }
 
 func (c charges) post(s *scenario) {
 	var posts sync.WaitGroup
@@ -85,7 +85,7 @@ func (c charges) post(s *scenario) {
 				continue
 			}
 			txn := &recantpb.TransactRequest{Run: "bad", Writes: []*recantpb.Write{overwriting(c.account(customer), "1")}}
-			for _, key := range keysUnder(fmt.Sprintf("line/%04d/%d/", customer, turn), c.lines) {
+			for _, key := range keysUnder(fmt.Sprintf("customer/%04d/%d/", customer, turn), c.lines) {
 				txn.Writes = append(txn.Writes, overwriting(key, "1"))
 			}
 			posts.Go(func() { answer(s, api.Transact, txn) })
@@ -102,11 +102,9 @@ func (c charges) post(s *scenario) {
 func (c charges) requireUndone(s *scenario, undo *recantpb.Rollback) {
 	var transactions, kept int
 	left := map[int]int{}
-	for _, r := range answer(s, api.Scan, &recantpb.ScanRequest{Limit: recantpb.MaxPageRows}).Records {
-		if !strings.HasPrefix(r.Key, "_") {
-			customer, _ := strconv.Atoi(strings.Split(r.Key, "/")[1])
-			left[customer]++
-		}
+	for _, r := range answer(s, api.Scan, &recantpb.ScanRequest{Prefix: "customer/", Limit: recantpb.MaxPageRows}).Records {
+		customer, _ := strconv.Atoi(strings.Split(r.Key, "/")[1])
+		left[customer]++
 	}
 	for customer := range c.customers {
 		charged, want := 1, 0

@@ -23,6 +23,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/harbor-mutual/recant/internal/base/hedge"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -60,8 +61,9 @@ type Client struct {
 	// firstAsked is random, so that clients ask different nodes.
 	firstAsked int
 	// streamed says that a stream has had a reply since watchMembers last woke.
-	streamed atomic.Bool
-	pace     pace
+	streamed    atomic.Bool
+	pace        pace
+	hedgePolicy hedge.Policy
 
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc

@@ -80,7 +80,13 @@ func (s *splitter) partFor(to destination) *part {
 // exchange sends the parts and hands each one's answer to handle. Once it returns, nothing reads
 // the caller's buffers.
 func exchange(ctx context.Context, which lane, finalFrom time.Time, parts []*part, handle func(answer)) {
-	done := make(chan answer, len(parts))
+	var hedging hedging
+	room := len(parts)
+	if room > 0 && parts[0].keys != nil && parts[0].node.client.hedges(which, parts[0].purpose) {
+		hedging, room = parts[0].node.client.startHedging(), room*(1+maxHedges)
+		defer hedging.end()
+	}
+	done := make(chan answer, room)
 	for _, p := range parts {
 		p.done, p.finalFrom = done, finalFrom
 		var stalled int32
@@ -99,7 +105,7 @@ func exchange(ctx context.Context, which lane, finalFrom time.Time, parts []*par
 		}
 	}
 	for range parts {
-		a, ok := nextAnswer(ctx, done)
+		a, ok := hedging.nextAnswer(ctx, done, parts...)
 		if !ok {
 			break
 		}
@@ -111,19 +117,6 @@ func exchange(ctx context.Context, which lane, finalFrom time.Time, parts []*par
 			code := lostCode(p.channel.stream.withdraw(p))
 			handle(answer{part: p, err: recantpb.Errorf(code, "%s has not answered", p.node.addr)})
 		}
-	}
-}
-
-// nextAnswer reports false once ctx has ended and no answer is waiting.
-func nextAnswer(ctx context.Context, done <-chan answer) (answer, bool) {
-	select {
-	case a := <-done:
-		return a, true
-	case <-ctx.Done():
-		if len(done) > 0 {
-			return <-done, true
-		}
-		return answer{}, false
 	}
 }
 

@@ -28,6 +28,7 @@ type routes struct {
 	byShard     []*ring
 	partitions  recantpb.Partitions
 	packsValues bool
+	takesHedges bool
 }
 
 // ring is a list of nodes that can take a call, the best first.
@@ -238,7 +239,7 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 			addrs = append(addrs, addr)
 		}
 	}
-	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards), partitions: reply.Partitions, packsValues: reply.PacksValues}
+	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards), partitions: reply.Partitions, packsValues: reply.PacksValues, takesHedges: reply.TakesHedges}
 	next.all.shunned.Store(old.all.shunned.Load())
 	identified := slices.Contains(next.all.nodes[:len(reply.Nodes)], source) // a load balancer is not
 	for i, route := range reply.Groups {

@@ -30,7 +30,12 @@ func (c *Client) getWitnessed(ctx context.Context, key string) *recantpb.Record 
 	if len(witnesses) == 0 {
 		return nil
 	}
-	began, done, patience := time.Now(), make(chan answer, 1+len(witnesses)), leastWitnessWait
+	began, done, patience := time.Now(), make(chan answer, 1+maxHedges+len(witnesses)), leastWitnessWait
+	var hedging hedging
+	if c.hedges(interactive, purpose{}) {
+		hedging = c.startHedging()
+		defer hedging.end()
+	}
 	ask := func(n *node, how recantpb.Confirmation) *part {
 		p := &part{destination: destination{node: n}, purpose: purpose{confirmation: how}, keys: []string{key}, index: []int{0}, done: done}
 		if l, err := n.channel(interactive); err != nil {
@@ -57,7 +62,15 @@ func (c *Client) getWitnessed(ctx context.Context, key string) *recantpb.Record 
 			late = time.After(patience)
 		}
 		select {
+		case <-hedging.due:
+			hedging.hedge(read)
 		case a := <-done:
+			if a.part.spareFor != nil {
+				if hedging.settles(&a) {
+					return a.records[0]
+				}
+				continue
+			}
 			failure := a.err
 			if failure == nil {
 				failure = a.records[0].Error

@@ -7323,6 +7323,18 @@ func (m *RoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakesHedges {
+		i--
+		if m.TakesHedges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.CallerActor) > 0 {
 		i -= len(m.CallerActor)
 		copy(dAtA[i:], m.CallerActor)
@@ -11756,6 +11768,9 @@ func (m *RoutesResponse) SizeVT() (n int) {
 	l = len(m.CallerActor)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TakesHedges {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31001,6 +31016,26 @@ func (m *RoutesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallerActor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesHedges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesHedges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

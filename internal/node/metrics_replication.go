@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 )
 
@@ -64,5 +65,14 @@ func (m replicationMetrics) Collect(out chan<- prometheus.Metric) {
 	out <- gaugeOf(applyLag, health.ApplyLag.Seconds())
 	for id, lag := range health.FollowerLag {
 		out <- gaugeOf(followerLag, lag.Seconds(), m.host.Layout().Node(id).Name)
+	}
+}
+
+func registerHedgeMetrics(registry prometheus.Registerer, recs *records.Records) {
+	for result, count := range map[string]func() uint64{"answered": recs.AnsweredAside, "refused": recs.RefusedAside} {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Namespace: "recant", Name: "hedged_reads_total", Help: "Keys that this node was asked for because their leader was late.",
+			ConstLabels: prometheus.Labels{"result": result},
+		}, func() float64 { return float64(count()) }))
 	}
 }

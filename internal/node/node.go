@@ -244,6 +244,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	rollbacks.repairs.Plan, n.repairs = n.keeper.Last, rollbacks.repairs
 	n.conflicts = rollbacks.indexes
 	registerMarkMetrics(n.metrics, n.conflicts)
+	registerHedgeMetrics(n.metrics, recs)
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
 	guards := guard.New(guard.Deps{
 		Router: n.router, Host: n.host, Budget: background, System: rollbacks.system, Terms: rollbacks.terms, Suspensions: rollbacks.Suspensions, Registry: n.metrics,

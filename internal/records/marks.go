@@ -16,12 +16,14 @@ import (
 // Only a group's leader is sure to have the latest marks, and a snapshot is read from any replica. But the leaders give the
 // snapshot its cut, and with that the marks of its keys. A scan has no keys yet, so it asks again if they hold any mark.
 
-// Marker knows the open conflicts of the groups that a node leads.
+// Marker knows the open conflicts of a node's replicas.
 type Marker interface {
 	// Mark fills in the OpenConflicts of some of a group's records.
 	Mark(*replica.Replica, []*recantpb.Record) error
 	// MayMark is false only if Mark would do nothing. It reads no row.
 	MayMark(*replica.Replica) bool
+	// BearsOnMarks reports whether a row of the rollbacks' table may change any.
+	BearsOnMarks(row string) bool
 	// AwaitSettled waits for a proposal that has resolves, and takes their keys' marks off.
 	AwaitSettled(context.Context, *replica.Replica, *replica.Proposal, []Settled) error
 }
@@ -29,6 +31,7 @@ type Marker interface {
 type noMarks struct{}
 
 func (noMarks) Mark(*replica.Replica, []*recantpb.Record) error { return nil }
+func (noMarks) BearsOnMarks(string) bool                        { return false }
 func (noMarks) MayMark(*replica.Replica) bool                   { return false }
 
 func (noMarks) AwaitSettled(ctx context.Context, _ *replica.Replica, p *replica.Proposal, _ []Settled) error {

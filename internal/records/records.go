@@ -58,6 +58,7 @@ type Records struct {
 	// Writes that all have idempotency keys can be repeated through a failover. Others cannot.
 	writeKeyed, writeOnce *route.Method[*wire.Writes, *recantpb.WriteResponse]
 	readNow, readPast     *route.Method[*wire.Reads, *recantpb.GetResponse]
+	readAside             *route.Method[*wire.Reads, *recantpb.GetResponse]
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
 	marks                 *route.Method[*wire.Reads, *wire.MarkedStamp]
 	across                *txn.Coordinator
@@ -67,6 +68,7 @@ type Records struct {
 	readSizes, rewrites readSizes
 	turns               turns
 	readLoad            readLoad
+	aside               asideReads
 	// shared has a *sharedReads for each node that single reads have been passed on to.
 	shared sync.Map
 	marker Marker
@@ -83,6 +85,8 @@ func New(rt *route.Router, b *budget.Budget, hub *txn.Hub) *Records {
 	s.writeKeyed.Together(keysToWriteTogether, s.startWrites)
 	s.writeOnce.Together(keysToWriteTogether, s.startWrites)
 	s.readNow.Together(keysToReadTogether, s.startReads)
+	s.readAside = route.RegisterInSteps(rt, "records.ReadAside", route.AnyReplica, s.startAside).Metered(needOfReads).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
+	s.readNow.OrAside(s.readAside, mayReadAside)
 	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads).ByKeys((*wire.Reads).GetKeys)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
 	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)

@@ -68,6 +68,8 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 		r = receiptRule
 	case req.Confirmation == recantpb.Confirmation_CONFIRMATION_TESTIFY:
 		r.name = "testify"
+	case req.Confirmation == recantpb.Confirmation_CONFIRMATION_BY_MAJORITY:
+		r.name = "hedge"
 	}
 	return serve(ctx, s, c, r, func() (*recantpb.GetResponse, error) {
 		if err := cmp.Or(checkGet(req), checkFields(req.Fields, req.NoValues), s.checkReceipt(c, req)); err != nil {
@@ -112,7 +114,7 @@ func (s *Service) Get(ctx context.Context, c Caller, req *recantpb.GetRequest) (
 		if req.WithReadSet {
 			resp.ReadSet = readset.OfRecords(resp.Records)
 		}
-		if req.Confirmation != recantpb.Confirmation_CONFIRMATION_TESTIFY {
+		if r.name != "testify" && r.name != "hedge" {
 			countItems(s.metrics, "get", resp.Records)
 		}
 		return resp, nil
@@ -129,9 +131,10 @@ func checkGet(req *recantpb.GetRequest) error {
 		return recantpb.Invalidf("turn_ms takes one key, and no as_of, declined_turn or confirmation")
 	case req.Confirmation != recantpb.Confirmation_CONFIRMATION_UNSPECIFIED:
 		plain := req.AsOf == 0 && !req.ForUpdate && req.DeclinedTurn == 0 && !req.WithReadSet && req.Receipt == ""
+		part := req.Grouping == recantpb.Grouping_GROUPING_PART && req.Confirmation == recantpb.Confirmation_CONFIRMATION_BY_MAJORITY
 		return cmp.Or(
 			checkEnum("confirmation", req.Confirmation, recantpb.Confirmation_name),
-			require(plain && req.Grouping == recantpb.Grouping_GROUPING_SEPARATE, "confirmation takes GROUPING_SEPARATE, and no other option"),
+			require(plain && (part || req.Grouping == recantpb.Grouping_GROUPING_SEPARATE), "confirmation takes GROUPING_SEPARATE, and no other option"),
 			checkCount("keys", len(req.Keys), recantpb.MaxForegroundItems))
 	case req.WithReadSet && (req.ForUpdate || req.DeclinedTurn != 0):
 		return recantpb.Invalidf("a record that comes with a turn may never commit, so it has no read set")

@@ -52,6 +52,8 @@ const (
 	Seams Feature = 5
 	// BackupEpochs has a backup say which epochs' numbers its history has used.
 	BackupEpochs Feature = 5
+	// Canvasses let a follower answer a read of the present, with a majority and no leader.
+	Canvasses Feature = 5
 
 	// The layout and settings.
 

@@ -30,6 +30,9 @@ const (
 	CensusAnswer
 	// twin tells a process that another runs as its node.
 	twin
+	// Canvass asks how far a log must reach, on behalf of a read with no leader. It is from format 5.
+	Canvass
+	CanvassAnswer
 )
 
 // A frame is its payload's length, its kind, the sender's hybrid clock and the payload.

@@ -22,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/replication/canvass"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/replication/restart"
 	"github.com/harbor-mutual/recant/internal/replication/wal"
@@ -76,6 +77,8 @@ type Host struct {
 	Companion Companion
 	// Missed counts the leaders that its replicas have given up on, and Handovers those that they have begun.
 	Missed, Handovers Reasons
+	// Canvasser lets its voters answer reads without their leaders.
+	Canvasser *canvass.Canvasser
 
 	holding               atomic.Pointer[holding]
 	onLead, onLeadControl []func(context.Context, *Replica)
@@ -159,6 +162,7 @@ func Open(c Config) (*Host, error) {
 	h.copyTurns, h.healTurn = make(chan struct{}, maxCopies), make(chan struct{}, 1)
 	h.arranger, h.contradictions = make(chan struct{}, 1), make(chan string, 1)
 	h.frozen.Store(c.Frozen)
+	h.Canvasser = canvass.New(c.Self, canvassed{h})
 	h.heardTick, h.missedTick = map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
 	h.lingering.propose, h.lingering.sync = time.NewTimer(0), time.NewTimer(0)

@@ -20,11 +20,15 @@ func (rt *Router) LikelyLeader(g cluster.GroupID) (_ cluster.NodeID, here bool) 
 
 // RunOn is Run with one attempt, on one node.
 func (m *Method[Req, Resp]) RunOn(ctx context.Context, node cluster.NodeID, calls []Call[Req, Resp]) {
+	m.runOnce(calls, func(tasks []*task[Req, Resp]) { m.attemptOnLeader(ctx, hop{node: node}, tasks) })
+}
+
+func (m *Method[Req, Resp]) runOnce(calls []Call[Req, Resp], attempt func([]*task[Req, Resp])) {
 	tasks := make([]*task[Req, Resp], len(calls))
 	for i := range calls {
 		tasks[i] = &calls[i].task
 	}
-	m.attempt(ctx, hop{node: node}, tasks)
+	attempt(tasks)
 	for _, t := range tasks {
 		t.err = t.finalErr(m.router)
 	}

@@ -51,38 +51,49 @@ func (s *slowNodes) has(id cluster.NodeID) bool {
 // attemptHedged is attempt, but asks other replicas too if the node is late, and takes the first
 // whole answer. It waits for a loser on another node to give up. One on this node may be waiting for the disk, and is left behind.
 func (m *Method[Req, Resp]) attemptHedged(ctx context.Context, to hop, tasks []*task[Req, Resp]) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	pace := &m.directPace
 	if to.relay {
 		pace = &m.relayedPace
 	}
-	var spares []*task[Req, Resp] // set if they all succeeded
-	began, after, done := time.Now(), pace.hedgeAfter(), make(chan struct{})
+	after := pace.hedgeAfter()
 	if ctx.Value(patientKey{}) != nil {
 		after = max(after, patientHedgeAfter)
 	}
-	hedge := time.AfterFunc(after, func() {
-		defer close(done)
-		if spares = m.attemptElsewhere(ctx, to, tasks); spares != nil {
-			cancel()
-		}
-	})
-	m.attemptUntilDone(ctx, to, tasks)
-	took := time.Since(began)
-	if !hedge.Stop() {
-		cancel()
-		<-done
-	}
-	if spares != nil {
-		for i, t := range tasks {
-			t.resp, t.err, t.elsewhere = spares[i].resp, nil, false
-		}
+	took, overtaken := race(ctx, tasks, after, func(ctx context.Context) { m.attemptUntilDone(ctx, to, tasks) },
+		func(ctx context.Context) []*task[Req, Resp] { return m.attemptElsewhere(ctx, to, tasks) })
+	if overtaken {
 		if took -= after; took < after {
 			m.router.slow.add(to.node)
 		}
 	}
 	pace.note(took)
+}
+
+// race runs first, and after a while spare too, which returns copies of the tasks if they all succeeded. Whichever
+// ends first gives the tasks their results. It returns once both have ended.
+func race[Req, Resp any](ctx context.Context, tasks []*task[Req, Resp], after time.Duration,
+	first func(context.Context), spare func(context.Context) []*task[Req, Resp]) (took time.Duration, overtaken bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var spares []*task[Req, Resp]
+	began, done := time.Now(), make(chan struct{})
+	timer := time.AfterFunc(after, func() {
+		defer close(done)
+		if spares = spare(ctx); spares != nil {
+			cancel()
+		}
+	})
+	first(ctx)
+	took = time.Since(began)
+	if !timer.Stop() {
+		cancel()
+		<-done
+	}
+	for i, won := range spares {
+		t := tasks[i]
+		t.resp, t.err, t.elsewhere = won.resp, nil, false
+	}
+	return took, spares != nil
 }
 
 // attemptUntilDone is attempt, but returns when ctx ends even if handlers on this node cannot. Those share

@@ -65,6 +65,7 @@ type Method[Req, Resp Message] struct {
 	need     func(Req) Need
 	shared   func(Req) bool
 	keys     func(Req) []string
+	aside    *aside[Req, Resp]
 	// takesLayout says that a reply counts only once this node has the layout of the one that gave it.
 	takesLayout bool
 	// A call through a relay takes longer, so each kind has its own pace.

@@ -81,7 +81,7 @@ func (rt *Router) Epoch() uint64 { return rt.host.Epoch() + rt.hintEpoch.Load() 
 // Routes tells a client where to send each shard's calls.
 func (rt *Router) Routes() *recantpb.RoutesResponse {
 	epoch, layout := rt.Epoch(), rt.Layout()
-	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: epoch, Partitions: layout.Partitions, PacksValues: true}
+	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: epoch, Partitions: layout.Partitions, PacksValues: true, TakesHedges: rt.ReadsAside()}
 	index := make([]uint32, len(layout.Nodes)+1)
 	for i, n := range layout.Members() {
 		index[n.ID] = uint32(i)

@@ -105,7 +105,7 @@ func (m *Method[Req, Resp]) attemptAsModeSays(ctx context.Context, to hop, tasks
 	if m.mode == AnyReplica {
 		m.attemptHedged(ctx, to, tasks)
 	} else {
-		m.attempt(ctx, to, tasks)
+		m.attemptOnLeader(ctx, to, tasks)
 	}
 }
 

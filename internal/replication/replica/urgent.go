@@ -8,11 +8,10 @@ func (p *Proposal) Hurry() { p.replica.host.inbox.put(p.replica.proposeQueued) }
 
 // Hurry has the probe leave without waiting for a beat.
 func (c Confirmation) Hurry() {
-	h := c.leadership.replica.host
-	unsent := func() bool { return h.probes.sent.Load() < c.probe }
-	if unsent() {
+	l := c.leadership
+	if h := l.replica.host; c.probe != 0 && l.probeWanted.Load() {
 		h.inbox.put(func() {
-			if unsent() {
+			if l.probeWanted.Load() && h.beats.probe.Swap(false) {
 				h.sendProbes()
 			}
 		})

@@ -96,6 +96,7 @@ func (s *scenario) requireAcked(via *machine) {
 func (s *scenario) requireNoService(side ...*machine) {
 	s.t.Helper()
 	time.Sleep(10 * time.Second)
+	s.requireNoStaleHedge(side...)
 	for _, m := range side {
 		if leader := m.leader(); leader != nil {
 			s.t.Fatalf("%s has become the leader", leader)

@@ -137,6 +137,8 @@ func mishap(f *history.Failure) bool {
 	refused := slices.Contains([]string{"control rollback", "cancel resolution", "resolve", "repair"}, f.What) && f.Err.Code == pb.Code_CODE_INVALID
 	// Those of a guard are judged by guardsHold.
 	refused = refused || f.Err.Code == pb.Code_CODE_GUARD_VIOLATED
+	// A follower may leave any read to its leader.
+	refused = refused || f.What == "hedge" && f.Err.Code == pb.Code_CODE_UNAVAILABLE
 	return !f.Future && !f.GaveUp && !refused && f.Err.Code != pb.Code_CODE_ACTOR_SUSPENDED
 }
 

@@ -23,6 +23,18 @@ const (
 
 // get reads keys, and returns the records that were answered.
 func (c *caller) get(ctx context.Context, keys []string, asOf uint64) []*pb.Record {
+	return c.getBy(ctx, "get", &pb.GetRequest{Keys: keys, AsOf: asOf})
+}
+
+// actAsHedger asks any node for what a client asks only when a leader is late.
+func (c *caller) actAsHedger(ctx context.Context) {
+	c.grpcOnly, c.next.hasty = true, true
+	c.move()
+	c.getBy(ctx, "hedge", &pb.GetRequest{Keys: c.someKeys(1), Grouping: pb.Grouping_GROUPING_SEPARATE, Confirmation: pb.Confirmation_CONFIRMATION_BY_MAJORITY})
+}
+
+func (c *caller) getBy(ctx context.Context, what string, req *pb.GetRequest) []*pb.Record {
+	keys, asOf := req.Keys, req.AsOf
 	withItems := func(a api, ctx context.Context, req *pb.GetRequest, _ ...grpc.CallOption) (*pb.GetResponse, error) {
 		resp, err := a.Get(ctx, req)
 		for _, r := range resp.GetRecords() {
@@ -32,7 +44,7 @@ func (c *caller) get(ctx context.Context, keys []string, asOf uint64) []*pb.Reco
 		}
 		return resp, err
 	}
-	resp, call, err := send(ctx, c, "get", withItems, &pb.GetRequest{Keys: keys, AsOf: asOf})
+	resp, call, err := send(ctx, c, what, withItems, req)
 	if err != nil {
 		return nil
 	}

@@ -84,7 +84,7 @@ type Mix struct {
 	// Clerks total scans, and declare them by their read sets.
 	Clerks     int
 	ClerkPause time.Duration
-	// Browsers read many of the staff's records in one call.
+	// Browsers read many of the staff's records in one call. As many others read single ones from followers.
 	Browsers     int
 	BrowserPause time.Duration
 	// Operators suspend an actor and lift that in turn, with attempts that come late.
@@ -199,6 +199,7 @@ type run struct {
 	acked, highest atomic.Uint64
 	story          atomic.Int64
 	probeKeys      []string
+	takesHedges    bool
 	indexes        []*pb.CreateIndexRequest
 	// loose has the calls that their callers do not wait for.
 	loose sync.WaitGroup
@@ -278,6 +279,9 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 	repeat(m.Tellers, m.TellerPause, (*caller).actAsTeller)
 	repeat(m.Seekers, m.SeekerPause, (*caller).actAsSeeker)
 	repeat(min(m.Seekers, 1), m.SeekerPause, (*caller).actAsIndexer)
+	if r.takesHedges {
+		repeat(m.Browsers, m.BrowserPause, (*caller).actAsHedger)
+	}
 	if m.ProbeEvery > 0 {
 		callers.Go(func() { r.probeOften(traffic) })
 	}
@@ -351,6 +355,7 @@ func (r *run) learnGroups(ctx context.Context) error {
 	for _, g := range routes.Groups {
 		r.h.FirstShards = append(r.h.FirstShards, g.FirstShard)
 	}
+	r.takesHedges = routes.TakesHedges
 	r.probeKeys = make([]string, probeSets*len(routes.Groups))
 	found := make([]int, len(routes.Groups))
 	for i, left := 0, len(r.probeKeys); left > 0; i++ {

@@ -44,6 +44,9 @@ func (s *Records) askToConfirm(r *replica.Replica, req *wire.Reads) (confirmatio
 		r.AskForBeats(min(len(req.Keys), sharedKeys))
 	}
 	c, err := r.AskToConfirm()
+	if err == nil && !req.Bulk {
+		c.HurryIfSpare()
+	}
 	return confirmation{c, s, req}, replica.Witnesses{}, err
 }
 

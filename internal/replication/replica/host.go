@@ -91,6 +91,7 @@ type Host struct {
 	journal   *journal
 	probes    probes
 	beats     beats
+	spare     spareTime
 	lingering lingering
 	watch     loopWatch
 	opened    time.Time

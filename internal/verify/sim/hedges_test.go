@@ -170,12 +170,16 @@ func TestAnOldDiskGivesNoHedgeItsMajority(t *testing.T) {
 		leader, others := s.roles()
 		old, absent := others[0], others[1]
 		image := old.disk.Snapshot()
-		absent.kill()
+		heal := s.cut(set(leader), set(absent))
 		s.write(leader, 3)
 		leader.kill()
+		s.network.Reset(leader.host, absent.host)
+		heal()
 		old.restore(image)
-		absent.start()
-		s.requireNoService(old, absent)
+		for range 10 {
+			s.requireNoStaleHedge(absent)
+			time.Sleep(100 * time.Millisecond)
+		}
 		leader.start()
 	})
 }

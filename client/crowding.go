@@ -13,6 +13,8 @@ import (
 const (
 	crowdedBy   = 10 * time.Millisecond
 	longestHold = 50 * time.Millisecond
+	// A node that has stood still for a moment gives a burst of late replies. To hold calls then would only prolong that.
+	crowdedAfter = 100 * time.Millisecond
 	// A quick reply is remembered for one or two periods. A queue lets some reply through quickly in
 	// that time, and a node that has become slower or more distant does not.
 	quickestPeriod = 30 * time.Second
@@ -23,6 +25,9 @@ type crowding struct {
 	gets, writes quickest
 	// queueing is how much longer than the quickest of its kind a reply usually takes.
 	queueing moving.Average
+	// uncrowded is when a reply last left that at crowdedBy or less. lasting says that the last one came crowdedAfter later.
+	uncrowded time.Time
+	lasting   bool
 }
 
 // note leaves out refusals, which need neither a majority nor a disk.
@@ -37,9 +42,14 @@ func (c *crowding) note(reply *recantpb.StreamResponse, took time.Duration) {
 		return
 	}
 	c.queueing.Add(min(kind.excess(took), longestHold), 8)
+	now := time.Now()
+	if c.queueing.Get() <= crowdedBy {
+		c.uncrowded = now
+	}
+	c.lasting = now.Sub(c.uncrowded) >= crowdedAfter
 }
 
-func (c *crowding) crowded() bool { return c.queueing.Get() > crowdedBy }
+func (c *crowding) crowded() bool { return c.lasting }
 
 // quickest holds the shortest time that a reply took in this period, and in the last one that had any.
 type quickest struct {

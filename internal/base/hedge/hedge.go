@@ -12,8 +12,9 @@ const (
 	leastWait = 3 * time.Millisecond
 	// firstMedian keeps a new caller, whose connections are still opening, from hedging.
 	firstMedian = 5 * time.Millisecond
-	// Each read moves the median by a part in medianSteps.
-	medianSteps = 32
+	// A read moves the median by a part in medianSteps at most, and it takes about medianPace to double or halve.
+	// A quicker one would follow the very bursts of late reads that it is to pick out.
+	medianSteps, medianPace = 32, 500 * time.Millisecond
 	// One read in readsPerHedge may be hedged, and mostSaved at once: a busy caller's reads of a leader that stands still for 50 ms.
 	readsPerHedge, mostSaved = 5, 512
 )
@@ -22,6 +23,8 @@ const (
 type Policy struct {
 	// offset is the median less firstMedian. owed is the reads that must yet be made to pay for the hedges so far.
 	offset, owed atomic.Int64
+	// noted is the Unix nanosecond of the last read.
+	noted atomic.Int64
 }
 
 func (p *Policy) median() time.Duration { return firstMedian + time.Duration(p.offset.Load()) }
@@ -34,8 +37,9 @@ func (p *Policy) After() time.Duration {
 
 // Note takes the time of each read that could have been hedged.
 func (p *Policy) Note(took time.Duration) {
-	median := p.median()
-	if step := median/medianSteps + time.Microsecond; took > median {
+	median, now := p.median(), time.Now().UnixNano()
+	part := min(float64(max(now-p.noted.Swap(now), 0))/float64(medianPace), 1.0/medianSteps)
+	if step := time.Duration(part*float64(median)) + 1; took > median {
 		p.offset.Store(int64(median + step - firstMedian))
 	} else if median > step {
 		p.offset.Store(int64(median - step - firstMedian))

@@ -33,9 +33,9 @@ func (s *spareTime) tick(now time.Time, cpu, waited time.Duration, cores int) {
 	s.some.Store(cpu != 0 && s.used < spareCores && s.waiting < spareWaits)
 }
 
-// HurryIfSpare is Hurry, if the node has time to spare.
+// HurryIfSpare is Hurry, if the node has time to spare and no peer is strained.
 func (c Confirmation) HurryIfSpare() {
-	if h := c.leadership.replica.host; h.beats.busy.Load() && h.spare.some.Load() {
+	if h := c.leadership.replica.host; h.beats.busy.Load() && h.spare.some.Load() && h.beats.strained.Load() == 0 {
 		c.Hurry()
 	}
 }

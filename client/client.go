@@ -64,6 +64,8 @@ type Client struct {
 	streamed    atomic.Bool
 	pace        pace
 	hedgePolicy hedge.Policy
+	// troubled says that a node has failed a call since watchStandby last looked.
+	troubled, watchesStandby atomic.Bool
 
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc

@@ -29,6 +29,9 @@ type routes struct {
 	partitions  recantpb.Partitions
 	packsValues bool
 	takesHedges bool
+	// standby has the other region's nodes, which are not among all.
+	standby []*node
+	epoch   uint64
 }
 
 // ring is a list of nodes that can take a call, the best first.
@@ -137,7 +140,7 @@ func (c *Client) destinationOf(group *ring) destination {
 
 // avoid sends r's calls round n for a while, because n could not serve one.
 func (c *Client) avoid(r *ring, n *node) {
-	if r.shunning() == n {
+	if c.troubled.Store(true); r.shunning() == n {
 		return
 	}
 	r.shunned.Store(&shun{node: n, until: time.Now().Add(shunFor)})
@@ -229,6 +232,9 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 	if reply.Shards == 0 || len(reply.Groups) == 0 || reply.Groups[0].FirstShard != 0 {
 		return malformed
 	}
+	if c.routes.Load().outranks(reply, source) {
+		return nil
+	}
 	addrs := make([]string, len(reply.Nodes))
 	for i, n := range reply.Nodes {
 		addrs[i] = n.Grpc
@@ -239,7 +245,9 @@ func (c *Client) adopt(reply *recantpb.RoutesResponse, source *node) error {
 			addrs = append(addrs, addr)
 		}
 	}
+	standby, addrs := c.adoptStandby(reply, addrs)
 	old, next := c.routes.Load(), &routes{all: &ring{nodes: c.nodesAt(addrs)}, byShard: make([]*ring, reply.Shards), partitions: reply.Partitions, packsValues: reply.PacksValues, takesHedges: reply.TakesHedges}
+	next.standby, next.epoch = standby, reply.Epoch
 	next.all.shunned.Store(old.all.shunned.Load())
 	identified := slices.Contains(next.all.nodes[:len(reply.Nodes)], source) // a load balancer is not
 	for i, route := range reply.Groups {

@@ -84,7 +84,7 @@ func (a anyNode) Invoke(ctx context.Context, method string, req, reply any, opts
 	retry, unsure := c.newRetrier(), false
 	written, isWrite := reply.(*recantpb.WriteResponse)
 	var attempts writeAttempts
-	for n := c.firstNodeFor(req); ; n = c.anyNode() {
+	for n := c.nextNodeFor(req, nil); ; n = c.nextNodeFor(req, n) {
 		// An attempt can fail after its reply was decoded, and the codec merges into what is there.
 		proto.Reset(reply.(proto.Message))
 		e := n.invoke(ctx, retry.finalFrom(), method, req, reply, opts)

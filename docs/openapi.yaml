@@ -2014,6 +2014,7 @@ components:
         by: {type: string}
         version: {$ref: "#/components/schemas/Version"}
         time: {$ref: "#/components/schemas/Time"}
+        standby: {type: string, enum: [has_it, unconfirmed], description: "In the reply to a change, if there is a standby: whether a takeover would keep it."}
     NewPartition:
       type: object
       additionalProperties: false
@@ -2084,10 +2085,12 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         time: {$ref: "#/components/schemas/Time"}
         generation: {type: integer, format: int64}
+        standby: {type: string, enum: [has_it, unconfirmed], description: "In the reply to a change, if there is a standby: whether a takeover would keep it."}
     NodeStatus:
       type: object
       required: [name, zone, up, clock_offset_ms, shards_led, disk_free_bytes, disk_full, stored_bytes, cpu_s, elections]
       properties:
+        standby: {type: boolean, description: It is in the standby.}
         name: {type: string}
         zone: {type: string}
         up: {type: boolean}
@@ -2149,6 +2152,15 @@ components:
         epoch: {type: integer, format: int64, description: How many recoveries the cluster has been through.}
         settings: {$ref: "#/components/schemas/Settings"}
         advice: {type: array, items: {type: string}, description: What an operator must do.}
+        standby: {$ref: "#/components/schemas/StandbyStatus"}
+    StandbyStatus:
+      type: object
+      required: [ready, lag_s]
+      properties:
+        ready: {type: boolean, description: It could take over now.}
+        lacking: {type: string, description: Why not.}
+        cut: {$ref: "#/components/schemas/Version"}
+        lag_s: {type: number, description: "The age of the cut, up to which it has every change."}
     NodeAddress:
       type: object
       required: [name, grpc, http]
@@ -2171,11 +2183,14 @@ components:
         groups: {type: array, items: {$ref: "#/components/schemas/GroupRoute"}}
         routes_epoch: {type: integer}
         partitions: {type: array, items: {type: string}}
+        standby_nodes: {type: array, items: {$ref: "#/components/schemas/NodeAddress"}, description: Go by their routes once those have a later epoch.}
+        epoch: {type: integer, format: int64}
     PlanRecovery:
       type: object
       additionalProperties: false
       properties:
         leave_out: {type: array, items: {type: string}, description: Nodes to fence although they answer.}
+        shift: {type: string, enum: [takeover, switch], description: Has the standby serve. A takeover is asked of one of its nodes.}
     RecoveryPlan:
       type: object
       required: [id, epoch, nodes, fenced, loses, groups]
@@ -2187,6 +2202,8 @@ components:
         loses: {type: boolean, description: Applying it takes accept_loss.}
         voids_tokens: {type: boolean}
         finalizes: {type: boolean, description: It also ends an upgrade.}
+        cut: {$ref: "#/components/schemas/Version"}
+        lag_s: {type: number, description: "For a takeover: the age of the cut, after which all is lost."}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupPlan"}}
     GroupPlan:
       type: object
@@ -2209,6 +2226,8 @@ components:
         plan: {type: string, description: The ID of a plan that was made with the same leave_out.}
         leave_out: {type: array, items: {type: string}}
         accept_loss: {type: boolean}
+        shift: {type: string, enum: [takeover, switch], description: As for the plan.}
+        tokens: {type: string, enum: [keep, void], description: A takeover needs it.}
         reason: {type: string}
     Recovered:
       type: object

@@ -34,6 +34,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [epochs](epochs.md) | Applying a recovery: frozen hosts, epochs in the handshake, fences and salvage |
 | [incarnations](incarnations.md) | Crash vectors, their model, contradicted replicas and a failed sync |
 | [recovery](recovery.md) | One plan for the whole cluster in place of vouches, and its model |
+| [standby](standby.md) | Mirrors in another region, their cut, and a takeover or a switch as a recovery |
 | [upgrades](upgrades.md) | Formats, mixed builds, and ranges that can split |
 | [two-formats](two-formats.md) | Writing only two formats, `--upgrade`, and the tokens that could not be traced |
 | [reads-that-agree](reads-that-agree.md) | Making one call's records causally consistent, cheaply |

@@ -151,6 +151,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "No backup has finished for 26 hours."}
+      - alert: RecantStandbyBehind
+        expr: max by (job) (recant_standby_lag_seconds) > 10
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The standby is down or over 10 s behind, so the loss of the region would lose more than that."}
       - alert: RecantArchiveBehind
         expr: recant_archive_overdue_seconds > 3600 and delta(recant_archive_overdue_seconds[30m]) > 0
         for: 30m

@@ -339,3 +339,14 @@ tests:
         exp_alerts:
           - exp_labels: {guard: ratio, mode: suspend, severity: page}
             exp_annotations: {summary: "Writes have breached the guard ratio. `recant guard list` shows whose."}
+  - interval: 1m
+    input_series:
+      - {series: 'recant_standby_lag_seconds{job="down",instance="n1"}', values: '0+60x10'}
+      - {series: 'recant_standby_lag_seconds{job="down",instance="n2"}', values: '0x10'}
+      - {series: 'recant_standby_lag_seconds{job="blip",instance="n1"}', values: '0.2 0.2 0.2 0.2 30 0.2'}
+    alert_rule_test:
+      - alertname: RecantStandbyBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: down, severity: ticket}
+            exp_annotations: {summary: "The standby is down or over 10 s behind, so the loss of the region would lose more than that."}

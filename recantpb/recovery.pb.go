@@ -24,7 +24,9 @@ const (
 type PlanRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes to fence although they answer.
-	LeaveOut      []string `protobuf:"bytes,1,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
+	LeaveOut []string `protobuf:"bytes,1,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
+	// "takeover" or "switch" has the standby serve from now on. The first gives up the other region, and the second loses nothing.
+	Shift         string `protobuf:"bytes,70,opt,name=shift,proto3" json:"shift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *PlanRecoveryRequest) GetLeaveOut() []string {
 	return nil
 }
 
+func (x *PlanRecoveryRequest) GetShift() string {
+	if x != nil {
+		return x.Shift
+	}
+	return ""
+}
+
 // RecoveryPlan says how the cluster would go on from the nodes that can be reached.
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -82,7 +91,10 @@ type RecoveryPlan struct {
 	// A revocation may be lost, so every earlier token becomes void.
 	VoidsTokens bool `protobuf:"varint,7,opt,name=voids_tokens,json=voidsTokens,proto3" json:"voids_tokens,omitempty"`
 	// It ends an upgrade that has not been finalized, so the last release cannot be put back.
-	Finalizes     bool `protobuf:"varint,8,opt,name=finalizes,proto3" json:"finalizes,omitempty"`
+	Finalizes bool `protobuf:"varint,8,opt,name=finalizes,proto3" json:"finalizes,omitempty"`
+	// Only for a takeover: all that was committed up to the cut is kept, and nothing later. lag_s is how long ago that was.
+	Cut           uint64  `protobuf:"fixed64,70,opt,name=cut,proto3" json:"cut,omitempty"`
+	LagS          float64 `protobuf:"fixed64,71,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +183,20 @@ func (x *RecoveryPlan) GetFinalizes() bool {
 		return x.Finalizes
 	}
 	return false
+}
+
+func (x *RecoveryPlan) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *RecoveryPlan) GetLagS() float64 {
+	if x != nil {
+		return x.LagS
+	}
+	return 0
 }
 
 // GroupPlan is about the shards that share one replicated log.
@@ -290,10 +316,14 @@ func (x *GroupPlan) GetLacksHistoryTo() uint64 {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of a plan that was made with the same leave_out.
-	Plan          string   `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	LeaveOut      []string `protobuf:"bytes,2,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
-	AcceptLoss    bool     `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	Reason        string   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Plan       string   `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	LeaveOut   []string `protobuf:"bytes,2,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
+	AcceptLoss bool     `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	Reason     string   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// As in the request for the plan.
+	Shift string `protobuf:"bytes,70,opt,name=shift,proto3" json:"shift,omitempty"`
+	// A takeover needs "keep" or "void", as a revocation after its cut may be lost.
+	Tokens        string `protobuf:"bytes,71,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +386,20 @@ func (x *RecoverRequest) GetReason() string {
 	return ""
 }
 
+func (x *RecoverRequest) GetShift() string {
+	if x != nil {
+		return x.Shift
+	}
+	return ""
+}
+
+func (x *RecoverRequest) GetTokens() string {
+	if x != nil {
+		return x.Tokens
+	}
+	return ""
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As it was committed.
@@ -414,9 +458,10 @@ var File_recantpb_recovery_proto protoreflect.FileDescriptor
 
 const file_recantpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x17recantpb/recovery.proto\x12\trecant.v1\"2\n" +
+	"\x17recantpb/recovery.proto\x12\trecant.v1\"H\n" +
 	"\x13PlanRecoveryRequest\x12\x1b\n" +
-	"\tleave_out\x18\x01 \x03(\tR\bleaveOut\"\xe7\x01\n" +
+	"\tleave_out\x18\x01 \x03(\tR\bleaveOut\x12\x14\n" +
+	"\x05shift\x18F \x01(\tR\x05shift\"\x8e\x02\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -425,7 +470,9 @@ const file_recantpb_recovery_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x14.recant.v1.GroupPlanR\x06groups\x12\x14\n" +
 	"\x05loses\x18\x06 \x01(\bR\x05loses\x12!\n" +
 	"\fvoids_tokens\x18\a \x01(\bR\vvoidsTokens\x12\x1c\n" +
-	"\tfinalizes\x18\b \x01(\bR\tfinalizes\"\x88\x02\n" +
+	"\tfinalizes\x18\b \x01(\bR\tfinalizes\x12\x10\n" +
+	"\x03cut\x18F \x01(\x06R\x03cut\x12\x13\n" +
+	"\x05lag_s\x18G \x01(\x01R\x04lagS\"\x88\x02\n" +
 	"\tGroupPlan\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1d\n" +
@@ -437,13 +484,15 @@ const file_recantpb_recovery_proto_rawDesc = "" +
 	"\atrusted\x18\x06 \x03(\tR\atrusted\x12\x10\n" +
 	"\x03why\x18\a \x01(\tR\x03why\x12\x17\n" +
 	"\akept_to\x18\b \x01(\x06R\x06keptTo\x12(\n" +
-	"\x10lacks_history_to\x18\t \x01(\x06R\x0elacksHistoryTo\"z\n" +
+	"\x10lacks_history_to\x18\t \x01(\x06R\x0elacksHistoryTo\"\xa8\x01\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1b\n" +
 	"\tleave_out\x18\x02 \x03(\tR\bleaveOut\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
 	"acceptLoss\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"T\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05shift\x18F \x01(\tR\x05shift\x12\x16\n" +
+	"\x06tokens\x18G \x01(\tR\x06tokens\"T\n" +
 	"\x0fRecoverResponse\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.recant.v1.RecoveryPlanR\x04plan\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05tokenB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"

@@ -29,7 +29,7 @@ type longForm struct {
 	mix                                             workload.Mix
 	dir, binary                                     string
 	only                                            []string
-	privileged, restore, gap, archive, keep         bool
+	privileged, restore, gap, region, archive, keep bool
 }
 
 func longFormCommand() *cobra.Command {
@@ -55,7 +55,9 @@ A round that fails keeps its logs.`,
 	f.BoolVar(&l.privileged, "privileged", false, "add packet loss, duplicates and full disks, in namespaces of each round's own; needs root, unshare, ip and nft")
 	f.BoolVar(&l.restore, "restore", false, "take backups during each round, and halfway through restore the last into more groups")
 	f.BoolVar(&l.gap, "gap", false, "halfway through each round, destroy all disks but one, and recover with a gap")
-	cmd.MarkFlagsMutuallyExclusive("restore", "gap")
+	f.BoolVar(&l.region, "region", false, "halfway through each round, lose all nodes but a standby's, which takes over")
+	cmd.MarkFlagsMutuallyExclusive("restore", "gap", "region")
+	cmd.MarkFlagsMutuallyExclusive("privileged", "region")
 	f.BoolVar(&l.archive, "archive", false, "move history to an archive a few seconds after it is written")
 	f.IntVar(&l.splitInto, "split-into", 0, "start with one group, and double the groups amid each episode's faults until there are this many")
 	addMixFlags(cmd, &l.mix)
@@ -70,14 +72,14 @@ A round that fails keeps its logs.`,
 // and go. Of the others, a third have small disks. Half of all have small caches, and half of those read directly.
 func (l *longForm) options(seed uint64, slot int) suite.Options {
 	shape := [][2]int{{5, 5}, {3, 3}, {3, 3}, {5, 3}, {3, 3}}[seed%5]
-	moving := len(l.only) == 0 && seed%5 == 4 && !l.gap || suite.ChangesMembers(l.only)
+	moving := len(l.only) == 0 && seed%5 == 4 && !l.gap && !l.region || suite.ChangesMembers(l.only)
 	if moving {
 		shape = [2]int{6, 3}
 	} else if l.gap {
 		shape[0] = shape[1]
 	}
 	faults := l.perRound
-	if l.restore || l.gap {
+	if l.restore || l.gap || l.region {
 		faults = (faults + 1) / 2
 	}
 	return suite.Options{
@@ -85,7 +87,7 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: faults, Only: l.only,
 		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving && !l.restore, Moving: moving,
 		SmallCaches: seed%2 == 1, SmallSegments: seed%5 < 2, DirectReads: seed%4 == 3, Restore: l.restore, Archive: l.archive,
-		SplitInto: l.splitInto, Gap: l.gap,
+		SplitInto: l.splitInto, Gap: l.gap, Region: l.region,
 	}
 }
 
@@ -93,8 +95,8 @@ func (l *longForm) run(ctx context.Context) (err error) {
 	if l.faults < 1 || l.perRound < 1 || l.parallel < 1 {
 		return errors.New("--faults, --per-round and --parallel must be at least 1")
 	}
-	if l.gap && suite.ChangesMembers(l.only) {
-		return errors.New("--gap does not go with faults that change the members")
+	if (l.gap || l.region) && suite.ChangesMembers(l.only) {
+		return errors.New("--gap and --region do not go with faults that change the members")
 	}
 	for _, program := range []string{"unshare", "ip", "nft"} {
 		if _, err := exec.LookPath(program); l.privileged && err != nil {

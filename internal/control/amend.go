@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -106,6 +107,9 @@ func join(draft *cluster.Layout, text []byte) error {
 	var n cluster.Node
 	if err := strict.JSON(text, &n); err != nil {
 		return err
+	}
+	if n.Standby && !draft.Has(format.Standby) {
+		return recantpb.Invalidf("a standby needs format %d; finish the upgrade with: recant cluster finalize", format.Standby)
 	}
 	if before, err := draft.Named(n.Name); err == nil && before.Key == n.Key && before.State != cluster.Removed {
 		if n = n.WithDefaults(); n.HTTP != before.HTTP || n.GRPC != before.GRPC || n.Peer != before.Peer || n.Zone != before.Zone || n.Machine != before.Machine {

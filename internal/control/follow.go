@@ -25,6 +25,8 @@ const (
 	loadMemory = 10 * time.Minute
 	// A node that cannot reach the control group asks this many others for their layout.
 	consulted = 3
+	// A mirror that lags by less than mirrorLag can take another's place.
+	mirrorLag = 10 * time.Second
 	// spreadPatience is how long a caller waits for the last node to hear of a layout.
 	spreadPatience = 5 * time.Second
 )
@@ -110,7 +112,7 @@ func (c *Control) rest(ctx context.Context, d time.Duration, newer <-chan struct
 func (c *Control) newPulse(layout *cluster.Layout, meters map[*replica.Replica]*meter) *wire.Pulse {
 	pulse := &wire.Pulse{Node: uint32(c.host.Self), Format: uint32(cluster.Supported.Newest)}
 	for _, g := range layout.Dividing {
-		if c.host.HasHeirs(layout, g) {
+		if c.host.HasHeirs(layout, g) && !layout.IsStandby(c.host.Self) {
 			pulse.Divided = append(pulse.Divided, uint32(g))
 		}
 	}
@@ -120,6 +122,12 @@ func (c *Control) newPulse(layout *cluster.Layout, meters map[*replica.Replica]*
 	before := maps.Clone(meters)
 	clear(meters)
 	for _, r := range c.host.Replicas() {
+		if layout.IsStandby(c.host.Self) {
+			if s := r.Store(); s.Whole() && s.Applied().Stamp.Add(mirrorLag) > c.host.Clock.Now() {
+				pulse.Mirrored = append(pulse.Mirrored, uint32(r.ID()))
+			}
+			continue
+		}
 		if r.Store().HeirsPrepared() {
 			pulse.Prepared = append(pulse.Prepared, uint32(r.ID()))
 		}
@@ -174,7 +182,7 @@ func (c *Control) AwaitSpread(ctx context.Context) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	layout := c.host.Layout()
-	for _, n := range layout.Members() {
+	for _, n := range layout.Serving() {
 		all.Go(func() {
 			for n.ID != c.host.Self {
 				if version, _ := c.host.Peers.LayoutVersionAt(ctx, n.ID); version >= layout.Version || !wait.Sleep(ctx, stepEvery/4) {

@@ -126,7 +126,7 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 	facts := plan.Facts{
 		Nodes: make([]plan.NodeFacts, len(layout.Nodes)), Arrived: map[cluster.GroupID]bool{}, Healing: map[cluster.GroupID]bool{},
 		Sound: map[cluster.GroupID]bool{}, Prepared: map[cluster.GroupID][]cluster.NodeID{}, Divided: map[cluster.GroupID][]cluster.NodeID{},
-		Leaders: map[cluster.GroupID]cluster.NodeID{},
+		Leaders: map[cluster.GroupID]cluster.NodeID{}, Mirrored: map[cluster.GroupID][]cluster.NodeID{},
 	}
 	for i, n := range layout.Nodes {
 		pulse := h.pulses[n.ID]
@@ -143,6 +143,11 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 			Disk:          diskFacts(pulse.GetDisk()),
 			Cramped:       time.Since(pulse.filled) < crampedFor,
 			Format:        cluster.Format(pulse.GetFormat()),
+		}
+		for _, g := range pulse.GetMirrored() {
+			if facts.Nodes[i].Up {
+				facts.Mirrored[cluster.GroupID(g)] = append(facts.Mirrored[cluster.GroupID(g)], n.ID)
+			}
 		}
 		for _, g := range pulse.GetPrepared() {
 			facts.Prepared[cluster.GroupID(g)] = append(facts.Prepared[cluster.GroupID(g)], n.ID)

@@ -29,7 +29,7 @@ func newRegistry(h *replica.Host) *prometheus.Registry {
 		})
 	}
 	shards("shards_led", "Shards that this node leads.", func(r *replica.Replica) bool { return r.Leader() == h.Self })
-	shards("shards_leaderless", "Shards here for which this node knows no leader.", func(r *replica.Replica) bool { return !r.Following() })
+	shards("shards_leaderless", "Shards here for which this node knows no leader.", func(r *replica.Replica) bool { return !r.Following() && !h.Layout().IsStandby(h.Self) })
 	shards("shards_damaged", "Shards here that await repair.", func(r *replica.Replica) bool { return r.Store().Damaged() })
 	shards("shards_healing", "Shards here whose history has yet to arrive whole.", func(r *replica.Replica) bool { return !r.Store().Whole() })
 	gauge("history_missing_bytes", "About how much history this node has yet to fetch.", func() (bytes float64) {

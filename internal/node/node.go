@@ -33,6 +33,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/wal"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
+	"github.com/harbor-mutual/recant/internal/standby"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/suspension"
 	"github.com/harbor-mutual/recant/internal/system/repair"
@@ -51,6 +52,7 @@ type node struct {
 	view       *cluster.View
 	control    *control.Control
 	keeper     *epoch.Keeper
+	standby    *standby.Standby
 	wall       *skewedClock
 	host       *replica.Host
 	router     *route.Router
@@ -172,6 +174,7 @@ func (p *process) runOnce(ctx context.Context, o Options, st *store.Store, backg
 	if err := n.assemble(st, background, epoch.Config{Folder: p.folder, Settled: p.settled}); err != nil {
 		return err
 	}
+	defer n.standby.Close()
 	defer n.backups.Close()
 	defer n.router.Close()
 	defer n.records.Transactions().Close()
@@ -191,7 +194,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	self := n.identity.Self
 	clock := hlc.NewClock()
 	n.wall.reload()
-	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, TrustWall: n.TrustClock, Dial: n.Dial, Log: n.Log, UpgradeWithout: n.UpgradeWithout})
+	peers, err := peer.New(peer.Config{Identity: n.identity, View: n.view, Clock: clock, Wall: n.wall.now, TrustWall: n.TrustClock, Dial: n.dialer(), Log: n.Log, UpgradeWithout: n.UpgradeWithout})
 	if err != nil {
 		return err
 	}
@@ -231,8 +234,11 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	if n.keeper, err = epoch.New(keeping); err != nil {
 		return err
 	}
+	if err := n.openStandby(); err != nil {
+		return err
+	}
 	registerEpochMetrics(n.metrics, n.keeper, n.hasSalvage.Load)
-	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
+	wire.RegisterNodesServer(peers.Services(), reporter{host: n.host, keeper: n.keeper, standby: n.standby, hasSalvage: n.hasSalvage.Load, archiver: n.archiver, watch: n.watch, cpuTime: n.CPUTime})
 	rollbacks, finished := newRollbacks(n.router, n.host, recs, background, n.Log, n.Options), backupsource.NewFinished(n.router, n.host)
 	rollbacks.repairs.AddRecordStep(n.signIn.Repair)
 	rollbacks.repairs.AddRecordStep(guard.Repair, store.GuardsState)
@@ -253,7 +259,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.keeper.Replay = replayer.Replay
 	n.metrics.MustRegister(newRollbackMetrics(n.host, rollbacks.Survey), newBackupMetric(finished))
 	n.service = service.New(service.Deps{
-		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper,
+		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper, Standby: n.standby,
 		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
 		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
@@ -284,6 +290,7 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	tasks.Go(func() error { n.control.Run(inner); return nil })
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { return n.keeper.Run(inner) })
+	tasks.Go(func() error { return n.standby.Run(inner) })
 	tasks.Go(func() error { n.host.Peers.Run(inner, ports.peer, n.host); return nil })
 	tasks.Go(func() error { n.conflicts.Run(inner); return nil })
 	tasks.Go(func() error { n.watchSalvage(inner); return nil })

@@ -30,6 +30,8 @@ type Options struct {
 	// ClockOffset makes the node's wall clock wrong, for drills. A file named clock-offset in Dir
 	// that holds a duration takes its place while the node runs.
 	ClockOffset time.Duration
+	// RegionDelay is added to each round trip between a standby and the other region, for drills on one machine.
+	RegionDelay time.Duration
 	// TrustClock lets the node's clock start the cluster's time alone. It is for a start with most nodes lost.
 	TrustClock bool
 	// Cores sizes the budget for batches and background work. Zero means all.

@@ -44,7 +44,7 @@ func (n *node) offerDebts(ctx context.Context, text []byte) bool {
 	defer cancel()
 	var calls sync.WaitGroup
 	var taken atomic.Bool
-	for _, other := range n.host.Layout().Members() {
+	for _, other := range n.host.Layout().Serving() {
 		if other.ID == n.host.Self || peers.Unreachable(other.ID) || asked == debtSharers {
 			continue
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/recovery/epoch"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/standby"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -34,6 +35,7 @@ type reporter struct {
 	wire.UnimplementedNodesServer
 	host       *replica.Host
 	keeper     *epoch.Keeper
+	standby    *standby.Standby
 	hasSalvage func() bool
 	archiver   *archiver.Archiver
 	watch      *evidence.Watch
@@ -59,7 +61,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 	}
 	layout := h.Layout()
 	report := &wire.NodeReport{Node: status, LayoutVersion: layout.Version, LayoutBranches: layout.Branches, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
-	report.HasSalvage = s.hasSalvage()
+	report.HasSalvage, report.Standby = s.hasSalvage(), s.standby.Status()
 	report.SplitShortfallBytes = h.SplitShortfall()
 	for _, r := range h.Replicas() {
 		replicaStatus, err := r.Status(ctx)
@@ -99,6 +101,7 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 	reports = collect(ctx, layout, trip, reports, o.report)
 	status := combine(layout, reports)
 	status.Advice = slices.Concat(adviseOnParting(layout, o.keeper.Parted()), status.Advice, adviseOnSalvage(layout, reports))
+	showStandby(status, layout, reports, o.host.Clock.Now())
 	return status, nil
 }
 
@@ -164,7 +167,7 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 	for _, n := range layout.Members() {
 		node, progress := cmp.Or(reports[n.ID-1].GetNode(), &recantpb.NodeStatus{}), control.Progress(layout, n, held[n.ID])
 		node.Name, node.Zone, node.Machine, node.ShardsLed = n.Name, n.Zone, n.Machine, led[n.Name]
-		node.State, node.Dead, node.ShardsHeld = progress.State, progress.Dead, progress.ShardsHeld
+		node.State, node.Dead, node.ShardsHeld, node.Standby = progress.State, progress.Dead, progress.ShardsHeld, n.Standby
 		status.Nodes = append(status.Nodes, node)
 	}
 	status.Advice = slices.Concat(adviseOnRecovery(status), adviseOnReturns(status), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes))
@@ -236,7 +239,7 @@ const handoverPatience = 750 * time.Millisecond
 func (o overseer) Ready() error { return o.keeper.Advise(o.awaitLeaders()) }
 
 func (o overseer) awaitLeaders() error {
-	if err := cmp.Or(o.keeper.Fenced(), o.host.Clock.Ready()); err != nil {
+	if err := cmp.Or(o.keeper.Serves(), o.host.Clock.Ready()); err != nil {
 		return err
 	}
 	tooLong := time.After(handoverPatience)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
@@ -176,4 +177,27 @@ func RowsSetBy(entry []byte, t Table, key string) (values [][]byte, _ error) {
 		}
 	}
 	return values, err
+}
+
+// Fragments yields each of a log entry's fragments, with its stamp. Any first few of them are an entry too.
+func Fragments(entry []byte) iter.Seq2[hlc.Timestamp, []byte] {
+	return func(yield func(hlc.Timestamp, []byte) bool) {
+		start := 0
+		for stamp, end := range fragmentEnds(entry) {
+			if !yield(stamp, entry[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+// FirstVersion returns that of a fragment's first change, or its stamp if it has none.
+func FirstVersion(fragment []byte) hlc.Timestamp {
+	for body := codec.NewReader(fragment[fragmentHeaderBytes:]); body.More(); {
+		if s := readStep(&body); s.kind == stepChange {
+			return s.version
+		}
+	}
+	return StampOf(fragment)
 }

@@ -69,7 +69,9 @@ func newestCopy(layout *cluster.Layout, reports []recovery.Report, contradicted 
 
 // Recovered returns the policy with which a plan's layout starts, given the listed nodes' reports. If a revocation may be in
 // none of them, that voids every token, and notes the one that applies the plan.
-func Recovered(signer *auth.Signer, layout *cluster.Layout, reports []recovery.Report, token string) (start json.RawMessage, voids bool, err error) {
+// In a takeover the operator chooses instead, and in any shift the keepers become those of the region that is to serve.
+func Recovered(signer *auth.Signer, plan *recovery.Plan, reports []recovery.Report, token string, choosesVoid bool) (start json.RawMessage, voids bool, err error) {
+	layout, shifts := plan.Layout, plan.Order.Shift != ""
 	contradicted := slices.ContainsFunc(reports, func(r recovery.Report) bool { return r.Contradicted })
 	newest, whole, err := newestCopy(layout, reports, contradicted)
 	if err != nil {
@@ -91,10 +93,15 @@ func Recovered(signer *auth.Signer, layout *cluster.Layout, reports []recovery.R
 	if err != nil {
 		return nil, false, err
 	}
-	if voids = givesUp || mayLackChange(p, layout, whole); voids {
+	if voids = givesUp || choosesVoid || !shifts && mayLackChange(p, layout, whole); voids {
 		if err := signer.VoidAll(p, token, by); err != nil {
 			return nil, false, err
 		}
+	}
+	if shifts {
+		p.Signing.Keepers = auth.Keepers{Layout: layout.Version, Sets: [][]cluster.NodeID{chooseKeepers(layout.Serving())}}
+	}
+	if voids || shifts {
 		newest.Version = layout.LastRecovery().At
 		if newest.Value, err = p.Encode(signer); err != nil {
 			return nil, false, err

@@ -32,7 +32,7 @@ func TestGoingBackToAContradictedDiskTakesItsRecordAndVoidsTokens(t *testing.T) 
 	reports[2].Contradicted = true
 	layout := &cluster.Layout{Shards: 1, Nodes: []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Recoveries: []cluster.Recovery{{Epoch: 1, At: 100}}}
 	var start sharedCopy
-	text, voids, err := Recovered(signer, layout, reports, token)
+	text, voids, err := Recovered(signer, &recovery.Plan{Layout: layout}, reports, token, false)
 	if err != nil || !voids || json.Unmarshal(text, &start) != nil || !bytes.Contains(start.Value, []byte(`"ann"`)) {
 		t.Errorf("the start is %s, %v, %v", start.Value, voids, err)
 	}
@@ -69,11 +69,11 @@ func TestARecoveryVoidsTokensOnlyIfARevocationMayBeLost(t *testing.T) {
 				Recoveries: []cluster.Recovery{{Epoch: c.epoch, At: at}}, Gaps: []cluster.Gap{c.gap},
 			}
 			copies := reportsWith(append(c.others, revoking)...)
-			if _, _, err := Recovered(signer, layout, copies, tokens["ann"]); err == nil && c.epoch == 1 {
+			if _, _, err := Recovered(signer, &recovery.Plan{Layout: layout}, copies, tokens["ann"], false); err == nil && c.epoch == 1 {
 				t.Error("a node that has not heard of her revocation lets ann recover")
 			}
 			var start sharedCopy
-			text, voids, err := Recovered(signer, layout, copies, tokens["olga"])
+			text, voids, err := Recovered(signer, &recovery.Plan{Layout: layout}, copies, tokens["olga"], false)
 			if err != nil || voids != c.voids || json.Unmarshal(text, &start) != nil || signer.Adopt(start.Version, start.Value) != nil {
 				t.Fatalf("the start is %s, %v, %v", text, voids, err)
 			}
@@ -114,7 +114,7 @@ func TestAVoidTokenRecoversOnlyUntilItIsReplacedRevokedOrExpired(t *testing.T) {
 		if err := signer.Adopt(50, value); err != nil {
 			t.Fatal(err)
 		}
-		if _, _, err := Recovered(signer, layout, reportsWith(sharedCopy{Version: 50, Value: value}), token); (err == nil) != (end == nil) {
+		if _, _, err := Recovered(signer, &recovery.Plan{Layout: layout}, reportsWith(sharedCopy{Version: 50, Value: value}), token, false); (err == nil) != (end == nil) {
 			t.Errorf("%s: another recovery gives %v", name, err)
 		}
 	}

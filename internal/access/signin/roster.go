@@ -82,7 +82,7 @@ func (f *Follower) followMembers(ctx context.Context) {
 // advanceRoster adds the set that the layout calls for, or drops the earlier ones.
 func (f *Follower) advanceRoster(ctx context.Context) error {
 	layout, roster := f.router.Layout(), f.signer.Keepers()
-	sets, wanted := setsOf(roster, layout), chooseKeepers(layout.Members())
+	sets, wanted := setsOf(roster, layout), chooseKeepers(layout.Serving())
 	isWanted := func(set []cluster.NodeID) bool { return slices.Equal(set, wanted) }
 	switch last := len(sets) - 1; {
 	case layout.Version > roster.Layout && !isWanted(sets[last]):

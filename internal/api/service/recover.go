@@ -25,6 +25,8 @@ type Recoveries interface {
 	Last() *recovery.Plan
 	// Fenced returns an error if the node must serve nothing.
 	Fenced() error
+	// Serves also does if the node is in the standby.
+	Serves() error
 	// LaterPolicies returns the sign-in policies of the nodes in reach that have gone on without this one.
 	LaterPolicies(context.Context) ([]json.RawMessage, error)
 }
@@ -32,10 +34,10 @@ type Recoveries interface {
 // PlanRecovery says how the cluster would go on from the nodes that answer. It changes nothing.
 func (s *Service) PlanRecovery(ctx context.Context, c Caller, req *recantpb.PlanRecoveryRequest) (*recantpb.RecoveryPlan, error) {
 	return serve(ctx, s, c, rule{name: "plan_recovery", anyOf: operators, cutOff: anOperator, recovers: true}, func() (*recantpb.RecoveryPlan, error) {
-		if err := c.checkUnlimited("planning a recovery"); err != nil {
+		if err := cmp.Or(c.checkUnlimited("planning a recovery"), s.checkShift(req.Shift)); err != nil {
 			return nil, err
 		}
-		draft, err := s.planRecovery(ctx, s.driver(c, "", 0), req.LeaveOut)
+		draft, err := s.planRecovery(ctx, s.driver(c, recovery.Order{Shift: recovery.Shift(req.Shift)}, false), req.LeaveOut)
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +48,7 @@ func (s *Service) PlanRecovery(ctx context.Context, c Caller, req *recantpb.Plan
 // Recover applies a plan. Its ID names the epoch that it ends, so a repeat or a late attempt never begins another.
 func (s *Service) Recover(ctx context.Context, c Caller, req *recantpb.RecoverRequest) (*recantpb.RecoverResponse, error) {
 	return serve(ctx, s, c, rule{name: "recover", anyOf: operators, changes: true, cutOff: anOperator, recovers: true}, func() (*recantpb.RecoverResponse, error) {
-		if err := cmp.Or(c.checkUnlimited("recovering the cluster"), checkReason(req.Reason)); err != nil {
+		if err := cmp.Or(c.checkUnlimited("recovering the cluster"), checkReason(req.Reason), s.checkShift(req.Shift), checkTokens(req)); err != nil {
 			return nil, err
 		}
 		if req.Plan == "" {
@@ -68,7 +70,7 @@ func (s *Service) Recover(ctx context.Context, c Caller, req *recantpb.RecoverRe
 }
 
 func (s *Service) applyPlan(ctx context.Context, c Caller, req *recantpb.RecoverRequest) error {
-	driver := s.driver(c, req.Reason, 0)
+	driver := s.driver(c, recovery.Order{Reason: req.Reason, Shift: recovery.Shift(req.Shift)}, req.Tokens == recantpb.TokensVoid)
 	draft, err := s.planRecovery(ctx, driver, req.LeaveOut)
 	switch {
 	case err != nil:
@@ -88,21 +90,24 @@ func (s *Service) awaitService(ctx context.Context, c Caller) (token string, _ e
 	return s.finishRecovery(ctx, c)
 }
 
-func (s *Service) driver(c Caller, reason string, request uint64) drive.Driver {
-	order := recovery.Order{Actor: c.claims.Subject, Reason: reason, Request: request}
-	if c.actor != "" {
+func (s *Service) driver(c Caller, order recovery.Order, voidsTokens bool) drive.Driver {
+	if order.Actor = c.claims.Subject; c.actor != "" {
 		order.Actor, order.Via = c.actor, c.claims.Subject
 	}
 	return drive.Driver{
 		Nodes: s.deps.Recoveries, Order: order,
-		StartSignIn: func(layout *cluster.Layout, reports []recovery.Report) (json.RawMessage, bool, error) {
-			return signin.Recovered(s.deps.Signer, layout, reports, c.token)
+		StartSignIn: func(plan *recovery.Plan, reports []recovery.Report) (json.RawMessage, bool, error) {
+			return signin.Recovered(s.deps.Signer, plan, reports, c.token, voidsTokens)
 		},
 	}
 }
 
 // planRecovery sends the caller on unless this node's disk goes on. Otherwise a policy that the plan gives up would have let the caller in.
 func (s *Service) planRecovery(ctx context.Context, driver drive.Driver, leaveOut []string) (drive.Draft, error) {
+	if layout := s.deps.Router.Layout(); driver.Order.Shift == recovery.Takeover && !layout.IsStandby(s.deps.Recoveries.Self()) {
+		return drive.Draft{}, cmp.Or[error](s.deps.Recoveries.Fenced(), recantpb.Invalidf("a takeover is asked of the standby, and %s is not in it; its nodes are at %v",
+			layout.Node(s.deps.Recoveries.Self()).Name, addressesOf(layout.Standby())))
+	}
 	draft, err := driver.Plan(ctx, leaveOut)
 	if err == nil && !slices.Contains(draft.Nodes(), s.deps.Recoveries.Self()) {
 		err = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a recovery would leave this node out; ask one of %v", namesOf(draft.Layout, draft.Nodes()))
@@ -114,6 +119,9 @@ func describePlan(d drive.Draft) *recantpb.RecoveryPlan {
 	plan := &recantpb.RecoveryPlan{
 		Id: d.ID(), Epoch: d.Epoch().Number(), Nodes: namesOf(d.Layout, d.Nodes()), Fenced: namesOf(d.Layout, d.Fenced), Loses: d.Loses(), VoidsTokens: d.VoidsTokens,
 		Finalizes: len(d.Reports) > 0 && !slices.ContainsFunc(d.Reports, func(r recovery.Report) bool { return r.Layout.ActiveFormat() >= d.Layout.ActiveFormat() }),
+	}
+	if d.Order.Shift == recovery.Takeover {
+		plan.Cut, plan.LagS = uint64(d.Cut), d.Order.At.Time().Sub(d.Cut.Time()).Seconds()
 	}
 	for _, g := range d.Groups {
 		group := &recantpb.GroupPlan{

@@ -180,7 +180,11 @@ func (s *Service) SetSuspension(ctx context.Context, c Caller, req *recantpb.Set
 		if err != nil {
 			return nil, err
 		}
-		return s.deps.Rollbacks.SetSuspension(ctx, c.author(), req)
+		set, err := s.deps.Rollbacks.SetSuspension(ctx, c.author(), req)
+		if err == nil {
+			set.Standby = s.confirmWithStandby(ctx, auth.PolicyKey, uint64(s.deps.Clock.Latest())) // which is past every group's row
+		}
+		return set, err
 	})
 }
 

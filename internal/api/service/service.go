@@ -43,6 +43,8 @@ type Deps struct {
 	SignIn     SignIn
 	Recoveries Recoveries
 	Repairs    Repairs
+	// Standby may be nil.
+	Standby Standby
 	// Owed keeps the records of operations that could not be recorded first. It may be nil.
 	Owed File
 	// Registry takes the request metrics. If it is nil, they are not exported.
@@ -192,7 +194,7 @@ func contained[Resp any](call func() (*Resp, error)) (_ *Resp, err error) {
 }
 
 func (s *Service) letIn(ctx context.Context, c Caller, r rule, arrived time.Time) error {
-	if err := cmp.Or(s.deps.Recoveries.Fenced(), s.deps.Router.Layout().CheckSeam()); err != nil && r.cutOff == nil {
+	if err := cmp.Or(s.deps.Recoveries.Serves(), s.deps.Router.Layout().CheckSeam()); err != nil && r.cutOff == nil {
 		return err
 	}
 	if !r.unordered {

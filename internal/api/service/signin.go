@@ -113,7 +113,11 @@ func (s *Service) requestEdit(ctx context.Context, c Caller, name, reason string
 	if err != nil {
 		return nil, recantpb.Invalidf("%v", err)
 	}
-	return s.editPolicy(ctx, c, c.author().Request(name, string(asked)), reason, edit)
+	change, err := s.editPolicy(ctx, c, c.author().Request(name, string(asked)), reason, edit)
+	if err == nil {
+		change.Standby = s.confirmWithStandby(ctx, auth.PolicyKey, change.Version)
+	}
+	return change, err
 }
 
 // editPolicy applies edit to the newest policy, at most once for a request. This node goes by the result at once.

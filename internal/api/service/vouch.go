@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/recovery/drive"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -30,7 +31,7 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 			return s.repeatVouch(ctx, c, request)
 		}
 		// Each of the two may wait out a silent node.
-		driver := s.driver(c, req.Reason, request)
+		driver := s.driver(c, recovery.Order{Reason: req.Reason, Request: request}, false)
 		var draft drive.Draft
 		var refusal error
 		var planning sync.WaitGroup

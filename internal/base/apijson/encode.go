@@ -27,7 +27,7 @@ var encodeOptions = json.JoinOptions(
 		as(backupCutForm), as(backupRowsForm), as(backupHistoryForm), as(finishedBackupForm), as(readOnlyForm),
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),
 		as(listedConflictForm), as(conflictsForm), as(conflictDetailForm),
-		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm), as(recoveryPlanForm), as(recoveredForm),
+		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm), as(recoveryPlanForm), as(recoveredForm), as(standbyStatusForm),
 		guardForms,
 		resolveForms, as(indexForm), as(indexesForm), as(deletedIndexForm),
 		as(routesForm), as(statusForm), as(joinTokenForm), as(nodeProgressForm), as(settingsForm), as(finalizedForm), as(partitionsForm),

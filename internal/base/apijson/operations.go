@@ -14,7 +14,8 @@ func suspensionForm(s *recantpb.Suspension) any {
 		By        string  `json:"by,omitzero"`
 		Version   version `json:"version,omitzero"`
 		Time      instant `json:"time,omitzero"`
-	}{s.Actor, s.Suspended, s.Reason, s.By, version(s.Version), instant(s.Version)}
+		Standby   string  `json:"standby,omitzero"`
+	}{s.Actor, s.Suspended, s.Reason, s.By, version(s.Version), instant(s.Version), s.Standby}
 }
 
 func suspensionsForm(r *recantpb.ListSuspensionsResponse) any {
@@ -50,36 +51,40 @@ func routesForm(r *recantpb.RoutesResponse) any {
 		FirstShard uint32   `json:"first_shard"`
 		Replicas   []uint32 `json:"replicas"`
 	}
+	nodeForm := func(n *recantpb.NodeAddress) node { return node{n.Name, n.Grpc, n.Http} }
 	return struct {
-		Shards      uint32   `json:"shards"`
-		Nodes       []node   `json:"nodes"`
-		Groups      []group  `json:"groups"`
-		RoutesEpoch uint64   `json:"routes_epoch"`
-		Partitions  []string `json:"partitions,omitempty"`
+		Shards       uint32   `json:"shards"`
+		Nodes        []node   `json:"nodes"`
+		Groups       []group  `json:"groups"`
+		RoutesEpoch  uint64   `json:"routes_epoch"`
+		Partitions   []string `json:"partitions,omitempty"`
+		StandbyNodes []node   `json:"standby_nodes,omitempty"`
+		Epoch        uint64   `json:"epoch,omitzero"`
 	}{
 		r.Shards,
-		mapped(r.Nodes, func(n *recantpb.NodeAddress) node { return node{n.Name, n.Grpc, n.Http} }),
+		mapped(r.Nodes, nodeForm),
 		mapped(r.Groups, func(g *recantpb.GroupRoute) group { return group{g.FirstShard, g.Replicas} }),
-		r.RoutesEpoch, r.Partitions,
+		r.RoutesEpoch, r.Partitions, mapped(r.StandbyNodes, nodeForm), r.Epoch,
 	}
 }
 
 func statusForm(r *recantpb.StatusResponse) any {
 	return struct {
-		Cluster         string             `json:"cluster"`
-		Shards          uint32             `json:"shards"`
-		ShardsAvailable uint32             `json:"shards_available"`
-		Nodes           []any              `json:"nodes"`
-		Groups          []any              `json:"groups"`
-		Control         any                `json:"control,omitzero"`
-		LayoutVersion   uint64             `json:"layout_version,omitzero"`
-		Format          uint32             `json:"format,omitzero"`
-		Epoch           uint64             `json:"epoch,omitzero"`
-		Settings        *recantpb.Settings `json:"settings,omitzero"`
-		Advice          []string           `json:"advice,omitempty"`
+		Cluster         string                  `json:"cluster"`
+		Shards          uint32                  `json:"shards"`
+		ShardsAvailable uint32                  `json:"shards_available"`
+		Nodes           []any                   `json:"nodes"`
+		Groups          []any                   `json:"groups"`
+		Control         any                     `json:"control,omitzero"`
+		LayoutVersion   uint64                  `json:"layout_version,omitzero"`
+		Format          uint32                  `json:"format,omitzero"`
+		Epoch           uint64                  `json:"epoch,omitzero"`
+		Settings        *recantpb.Settings      `json:"settings,omitzero"`
+		Advice          []string                `json:"advice,omitempty"`
+		Standby         *recantpb.StandbyStatus `json:"standby,omitzero"`
 	}{
 		r.Cluster, r.Shards, r.ShardsAvailable, mapped(r.Nodes, nodeStatusForm), mapped(r.Groups, groupStatusForm),
-		controlStatusForm(r.Control), r.LayoutVersion, r.Format, r.Epoch, r.Settings, r.Advice,
+		controlStatusForm(r.Control), r.LayoutVersion, r.Format, r.Epoch, r.Settings, r.Advice, r.Standby,
 	}
 }
 
@@ -122,10 +127,11 @@ func nodeStatusForm(n *recantpb.NodeStatus) any {
 		Epoch          uint64  `json:"epoch,omitzero"`
 		Frozen         bool    `json:"frozen,omitzero"`
 		Fenced         string  `json:"fenced,omitzero"`
+		Standby        bool    `json:"standby,omitzero"`
 	}{
 		n.Name, n.Zone, n.Up, n.ClockOffsetMs, n.ShardsLed, n.DiskFreeBytes, n.DiskFull, n.StoredBytes, n.CpuS, n.Elections,
 		n.Machine, n.State, n.Dead, n.ShardsHeld, n.Peers, n.Release, n.OldestFormat, n.NewestFormat, n.ClockDoubtMs, n.WaitingForTime,
-		n.ArchivedBytes, n.ArchiveProblem, n.Epoch, n.Frozen, n.Fenced,
+		n.ArchivedBytes, n.ArchiveProblem, n.Epoch, n.Frozen, n.Fenced, n.Standby,
 	}
 }
 

@@ -6,9 +6,10 @@ import "github.com/harbor-mutual/recant/recantpb"
 func DecodePlanRecovery(body []byte) (*recantpb.PlanRecoveryRequest, error) {
 	var form struct {
 		LeaveOut []string `json:"leave_out"`
+		Shift    string   `json:"shift"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.PlanRecoveryRequest{LeaveOut: form.LeaveOut}, err
+	return &recantpb.PlanRecoveryRequest{LeaveOut: form.LeaveOut, Shift: form.Shift}, err
 }
 
 // DecodeRecover decodes a request to apply one.
@@ -18,9 +19,11 @@ func DecodeRecover(body []byte) (*recantpb.RecoverRequest, error) {
 		LeaveOut   []string `json:"leave_out"`
 		AcceptLoss bool     `json:"accept_loss"`
 		Reason     string   `json:"reason"`
+		Shift      string   `json:"shift"`
+		Tokens     string   `json:"tokens"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.RecoverRequest{Plan: form.Plan, LeaveOut: form.LeaveOut, AcceptLoss: form.AcceptLoss, Reason: form.Reason}, err
+	return &recantpb.RecoverRequest{Plan: form.Plan, LeaveOut: form.LeaveOut, AcceptLoss: form.AcceptLoss, Reason: form.Reason, Shift: form.Shift, Tokens: form.Tokens}, err
 }
 
 func recoveryPlanForm(p *recantpb.RecoveryPlan) any {
@@ -32,8 +35,10 @@ func recoveryPlanForm(p *recantpb.RecoveryPlan) any {
 		Loses       bool     `json:"loses"`
 		VoidsTokens bool     `json:"voids_tokens,omitzero"`
 		Finalizes   bool     `json:"finalizes,omitzero"`
+		Cut         version  `json:"cut,omitzero"`
+		LagS        float64  `json:"lag_s,omitzero"`
 		Groups      []any    `json:"groups"`
-	}{p.Id, p.Epoch, p.Nodes, p.Fenced, p.Loses, p.VoidsTokens, p.Finalizes, mapped(p.Groups, groupPlanForm)}
+	}{p.Id, p.Epoch, p.Nodes, p.Fenced, p.Loses, p.VoidsTokens, p.Finalizes, version(p.Cut), p.LagS, mapped(p.Groups, groupPlanForm)}
 }
 
 func groupPlanForm(g *recantpb.GroupPlan) any {
@@ -55,4 +60,13 @@ func recoveredForm(r *recantpb.RecoverResponse) any {
 		Plan  *recantpb.RecoveryPlan `json:"plan"`
 		Token string                 `json:"token,omitzero"`
 	}{r.Plan, r.Token}
+}
+
+func standbyStatusForm(s *recantpb.StandbyStatus) any {
+	return struct {
+		Ready   bool    `json:"ready"`
+		Lacking string  `json:"lacking,omitzero"`
+		Cut     version `json:"cut,omitzero"`
+		LagS    float64 `json:"lag_s"`
+	}{s.Ready, s.Lacking, version(s.Cut), s.LagS}
 }

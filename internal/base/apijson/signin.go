@@ -47,5 +47,6 @@ func signInChangeForm(c *recantpb.SignInChange) any {
 		Version    version `json:"version"`
 		Time       instant `json:"time"`
 		Generation uint32  `json:"generation"`
-	}{version(c.Version), instant(c.Version), c.Generation}
+		Standby    string  `json:"standby,omitzero"`
+	}{version(c.Version), instant(c.Version), c.Generation, c.Standby}
 }

@@ -19,6 +19,8 @@ type Recovery struct {
 	Reason string `json:"reason,omitempty"`
 	// Request is set for a vouch with an idempotency key, so that a late attempt of it does not recover again.
 	Request uint64 `json:"request,omitempty"`
+	// Cut is set for a standby's takeover, which kept all that was committed up to it, and nothing that was not.
+	Cut hlc.Timestamp `json:"cut,omitempty"`
 }
 
 // Gap is a span of some shards' history from which a recovery may have lost changes.
@@ -48,7 +50,7 @@ func (l *Layout) LogEndIn(gap Gap) Gap {
 	}
 	var former uint64
 	for _, r := range l.Recoveries {
-		if r.At == gap.UpTo && r.Epoch == l.EpochAfter(former) { // or else it covers a time in which another side served
+		if r.At == gap.UpTo && r.Epoch == l.EpochAfter(former) && r.Cut == 0 { // or else it covers a time in which another side served
 			return gap
 		}
 		former = r.Epoch

@@ -13,7 +13,7 @@ func TestHubsAreFewAndSpreadOverZones(t *testing.T) {
 			l.Nodes = append(l.Nodes, Node{ID: NodeID(i + 1), Zone: fmt.Sprint(i * 3 / size), Dead: i == 0 && size > 3})
 		}
 		links, split := map[NodeID]int{}, 0
-		for _, n := range l.Living() {
+		for _, n := range l.Living(1) {
 			hubs, _ := l.HubsOf(n.ID)
 			if len(hubs) < 2 || slices.Contains(hubs, n.ID) || slices.ContainsFunc(hubs, func(id NodeID) bool { return l.Node(id).Dead }) {
 				t.Fatalf("of %d nodes, node %d has the hubs %v", size, n.ID, hubs)
@@ -25,7 +25,7 @@ func TestHubsAreFewAndSpreadOverZones(t *testing.T) {
 				links[hub]++
 			}
 		}
-		if split < len(l.Living())*2/3 {
+		if split < len(l.Living(1))*2/3 {
 			t.Errorf("of %d nodes, only %d have hubs in two zones", size, split)
 		}
 		for hub, count := range links {

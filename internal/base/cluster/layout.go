@@ -52,6 +52,8 @@ type Node struct {
 	Peer string `json:"peer"`
 
 	State State `json:"state,omitempty"`
+	// Standby says that the node is in the region that only mirrors the other.
+	Standby bool `json:"standby,omitempty"`
 	// Dead says that the node has been silent for the layout's ReplaceAfter.
 	Dead bool `json:"dead,omitempty"`
 	// Key is the fingerprint of the key with which it joined, and JoinToken the ID of its token. Founders have neither.
@@ -62,7 +64,7 @@ type Node struct {
 }
 
 // Usable reports whether the node should hold replicas.
-func (n Node) Usable() bool { return n.State == Active && !n.Dead }
+func (n Node) Usable() bool { return n.State == Active && !n.Dead && !n.Standby }
 
 // Layout is one version of a cluster's membership and placement. It never changes; Amend makes the next.
 //
@@ -105,6 +107,8 @@ type Layout struct {
 	Placed map[GroupID]uint64 `json:"placed,omitempty"`
 	// Moves has the groups whose members are not yet known to be the wanted ones.
 	Moves map[GroupID]Move `json:"moves,omitempty"`
+	// Mirrors has, for each present group, the standby's nodes that copy it. It is replaced and never changed.
+	Mirrors map[GroupID][]NodeID `json:"mirrors,omitempty"`
 	// Relief is empty unless some node is away.
 	Relief Relief `json:"relief,omitzero"`
 	// Recoveries and Gaps are only ever appended to. A gap may be found long after its recovery.

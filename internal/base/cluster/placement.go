@@ -76,7 +76,7 @@ func NewLayout(nodes []Node, shards, replicas, groups int) (*Layout, error) {
 
 // ControlSeats returns how many replicas the control group should have.
 func (l *Layout) ControlSeats() int {
-	active := slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return n.State != Active })
+	active := slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return n.State != Active || n.Standby })
 	usable := slices.DeleteFunc(slices.Clone(active), func(n Node) bool { return !n.Usable() })
 	switch {
 	// A seat that no node can take over would keep its dead holder from ever being removed.
@@ -130,7 +130,7 @@ func (l *Layout) hangOnOne(replicas []NodeID, place func(Node) string) bool {
 func (l *Layout) Add(n Node) (Node, error) {
 	n = Node{
 		ID: NodeID(len(l.Nodes) + 1), Name: n.Name, Zone: n.Zone, Machine: n.Machine,
-		HTTP: n.HTTP, GRPC: n.GRPC, Peer: n.Peer, Key: n.Key, JoinToken: n.JoinToken,
+		HTTP: n.HTTP, GRPC: n.GRPC, Peer: n.Peer, Key: n.Key, JoinToken: n.JoinToken, Standby: n.Standby,
 	}.WithDefaults()
 	if err := n.check(); err != nil {
 		return n, err
@@ -271,6 +271,9 @@ func (l *Layout) PeersOf(id NodeID) []NodeID {
 	for _, g := range l.GroupsOn(id) {
 		peers = append(peers, l.Holders(g)...)
 	}
+	for _, g := range l.MirroredOn(id) {
+		peers = append(peers, l.Mirrors[g]...)
+	}
 	slices.Sort(peers)
 	peers = slices.DeleteFunc(slices.Compact(peers), func(peer NodeID) bool { return peer == id })
 	if len(peers) >= 2 {
@@ -278,7 +281,7 @@ func (l *Layout) PeersOf(id NodeID) []NodeID {
 	}
 	for step := 0; step < len(l.Nodes) && len(peers) < timePeers; step++ {
 		n := l.Nodes[(int(id)+step)%len(l.Nodes)]
-		if n.ID != id && n.State != Removed && !n.Dead && !slices.Contains(peers, n.ID) {
+		if n.ID != id && n.State != Removed && !n.Dead && n.Standby == l.IsStandby(id) && !slices.Contains(peers, n.ID) {
 			peers = append(peers, n.ID)
 		}
 	}

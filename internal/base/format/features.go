@@ -55,6 +55,9 @@ const (
 	// Canvasses let a follower answer a read of the present, with a majority and no leader.
 	Canvasses Feature = 5
 
+	// Standby has members in another region, which mirror the groups and can take over.
+	Standby Feature = 5
+
 	// The layout and settings.
 
 	// Relief is the layout's choice of leaders while nodes are away.

@@ -6,13 +6,23 @@ import (
 	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // Make returns the plan in which the reporting nodes go on. The order of the reports does not matter.
 // If there can be no such plan, the error tells the operator what to start, leave out or restore.
 func Make(order Order, reports []Report) (*Plan, error) {
-	if len(reports) == 0 {
+	standby := slices.SortedFunc(slices.Values(filter(reports, Report.StandsBy)), func(a, b Report) int { return cmp.Compare(a.Node, b.Node) })
+	reports = slices.DeleteFunc(slices.Clone(reports), Report.StandsBy)
+	switch {
+	case order.Shift == Takeover:
+		return makeTakeover(order, standby)
+	case order.Shift == Switch:
+		return makeSwitch(order, reports, standby)
+	case len(reports) == 0 && len(standby) > 0:
+		return nil, refuse("only the standby answers; if the other region is lost, run: recant standby takeover")
+	case len(reports) == 0:
 		return nil, refuse("no node is left to go on")
 	}
 	s := newSurvey(reports)
@@ -21,23 +31,10 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	if p.From, p.After, err = s.epochs(); err != nil {
 		return nil, err
 	}
-	if err := s.keep(p.From); err != nil {
+	if err := s.keep(p.From, standby); err != nil {
 		return nil, err
 	}
-	for _, report := range s.reports {
-		p.Disks = append(p.Disks, Disk{report.Node, report.Nonce})
-		p.Order.At = max(p.Order.At, report.Latest)
-		for _, r := range report.Replicas {
-			p.Term = max(p.Term, r.Term+1, r.Log.End().Term+1, r.Floor.Term+1, r.Known.Entry.Term+1)
-			p.MembersVersion = max(p.MembersVersion, r.Known.Version+1, r.lastMembers().Version+1)
-			p.Order.At = max(p.Order.At, r.Stamp)
-		}
-	}
-	for _, n := range s.layout.Members() {
-		if !s.lists(n.ID) {
-			p.Fenced = append(p.Fenced, n.ID)
-		}
-	}
+	p.list(s.reports)
 	var lines []*line
 	var unconfirmed []Group
 	for _, r := range s.layout.Ranges {
@@ -65,10 +62,12 @@ func Make(order Order, reports []Report) (*Plan, error) {
 	if behind := s.onEarlierBuilds(); len(behind) > 0 && p.Loses() { // they would trace and repair the loss differently
 		return nil, refuse("writes may be lost, so all nodes must run one release; upgrade or leave out %s", s.names(behind...))
 	}
-	p.Skipped = p.Layout.EpochAfter(p.After.Number()) - p.After.Number() - 1
-	p.Layout.Epoch = string(p.Epoch())
-	p.Layout.Recoveries = append(slices.Clip(p.Layout.Recoveries),
-		cluster.Recovery{Epoch: p.Epoch().Number(), At: p.Order.At, Actor: order.Actor, Via: order.Via, Reason: order.Reason, Request: order.Request})
+	if !p.Loses() { // otherwise a standby may hold what is given up, and is fenced so that this is salvaged
+		at := p.Order.At
+		p.list(soundIn(s.layout, standby))
+		p.Order.At = at // a standby's time is its own
+	}
+	p.begin()
 	for _, g := range p.Groups {
 		if g.Verdict == Gap {
 			p.Layout.Gaps = append(slices.Clip(p.Layout.Gaps), p.GapOf(g))
@@ -78,6 +77,44 @@ func Make(order Order, reports []Report) (*Plan, error) {
 		p.Layout.LogEnds = append(slices.Clip(p.Layout.LogEnds), p.GapOf(g))
 	}
 	return p, nil
+}
+
+// list has some nodes' disks go on.
+func (p *Plan) list(reports []Report) {
+	for _, report := range reports {
+		p.Disks = append(p.Disks, Disk{report.Node, report.Nonce})
+		p.Order.At, p.layoutAbove = max(p.Order.At, report.Latest), max(p.layoutAbove, report.Layout.Version)
+		for _, l := range report.Logged {
+			p.layoutAbove = max(p.layoutAbove, l.Version)
+		}
+		for _, r := range report.Replicas {
+			p.Term = max(p.Term, r.Term+1, r.Log.End().Term+1, r.Floor.Term+1, r.Known.Entry.Term+1)
+			p.MembersVersion = max(p.MembersVersion, r.Known.Version+1, r.lastMembers().Version+1)
+			p.Order.At, p.layoutAbove = max(p.Order.At, r.Stamp), max(p.layoutAbove, r.Known.Layout, r.lastMembers().Layout)
+		}
+		for _, h := range report.Holdings {
+			p.Term, p.Order.At = max(p.Term, h.endAt(hlc.Max).Entry.Term+1), max(p.Order.At, h.Received+1)
+			p.layoutAbove = max(p.layoutAbove, h.Layout)
+		}
+	}
+	slices.SortFunc(p.Disks, func(a, b Disk) int { return cmp.Compare(a.Node, b.Node) })
+}
+
+// begin puts the new epoch in the plan's layout, and fences the members that are not listed.
+func (p *Plan) begin() {
+	listed, o := p.Nodes(), p.Order
+	for _, n := range p.Layout.Members() {
+		if !slices.Contains(listed, n.ID) {
+			p.Fenced = append(p.Fenced, n.ID)
+		}
+	}
+	p.Skipped = p.Layout.EpochAfter(p.After.Number()) - p.After.Number() - 1
+	p.Layout.Epoch = string(p.Epoch())
+	begun := cluster.Recovery{Epoch: p.Epoch().Number(), At: o.At, Actor: o.Actor, Via: o.Via, Reason: o.Reason, Request: o.Request}
+	if o.Shift == Takeover {
+		begun.Cut = p.Cut
+	}
+	p.Layout.Recoveries = append(slices.Clip(p.Layout.Recoveries), begun)
 }
 
 func refuse(format string, args ...any) error {
@@ -132,7 +169,7 @@ func (s *survey) epochs() (from, after Epoch, _ error) {
 }
 
 // keep leaves out the nodes that are removed, or whose data is fenced already, and sorts the others' replicas by group.
-func (s *survey) keep(epoch Epoch) error {
+func (s *survey) keep(epoch Epoch, standby []Report) error {
 	inEpoch := slices.DeleteFunc(slices.Clone(s.reports), func(r Report) bool { return r.Epoch != epoch })
 	if len(inEpoch) == 0 {
 		return refuse("every disk is empty; put a data folder back, or restore from a backup")
@@ -146,7 +183,7 @@ func (s *survey) keep(epoch Epoch) error {
 		}
 		return !s.layout.HasNode(r.Node) || s.layout.Node(r.Node).State == cluster.Removed
 	})
-	s.firsts = firstNodesOf(s.reports, epoch)
+	s.firsts = firstNodesOf(slices.Concat(s.reports, standby), epoch)
 	for _, report := range s.reports {
 		for _, r := range report.Replicas {
 			if r.hasLog() && !s.layout.HasGroup(r.Group) {

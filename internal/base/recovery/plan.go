@@ -38,6 +38,8 @@ type Order struct {
 	Reason string `json:"reason,omitempty"`
 	// Request tells a repeat of the call from another. It is zero for a call with no idempotency key.
 	Request uint64 `json:"request,omitempty"`
+	// Shift is empty unless the standby is to serve.
+	Shift Shift `json:"shift,omitempty"`
 	// At is the time. A plan raises it to every report's.
 	At hlc.Timestamp `json:"at"`
 }
@@ -61,11 +63,16 @@ type Plan struct {
 	Layout *cluster.Layout `json:"layout"`
 	// Groups has one for each of the layout's ranges, in their order.
 	Groups []Group `json:"groups"`
+	// Cut, in a shift, is the stamp up to which the standby applies what it has logged.
+	Cut hlc.Timestamp `json:"cut,omitempty"`
 	// Term is above every term, and MembersVersion above every membership, that a listed disk knows in any group.
 	Term           uint64 `json:"term"`
 	MembersVersion uint64 `json:"members_version"`
 	// SignIn is the sign-in policy with which the epoch starts. Make leaves it to its caller.
 	SignIn json.RawMessage `json:"sign_in,omitempty"`
+
+	// layoutAbove is the highest version of a layout that a listed disk has heard of.
+	layoutAbove uint64
 }
 
 // Disk is a node's folder as it was frozen. An older copy lacks the nonce.
@@ -145,7 +152,7 @@ func (p *Plan) ID() string {
 			losses = append(losses, [3]uint64{uint64(shard), 0, 1})
 		}
 	}
-	return cmp.Or(p.Agreed, digest(p.Layout.ID, p.From, p.After, p.Nodes(), p.Trusted(), losses))
+	return cmp.Or(p.Agreed, digest(p.Layout.ID+string(p.Order.Shift), p.From, p.After, p.Nodes(), p.Trusted(), losses))
 }
 
 // WorseThan reports whether an operator who has agreed to another plan must be asked again.

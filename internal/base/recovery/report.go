@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -29,6 +30,8 @@ type Report struct {
 	Nonce   uint64   `json:"nonce,omitempty"`
 	// Latest is at least the node's time, and every stamp in its logs and its sign-in policy.
 	Latest hlc.Timestamp `json:"latest"`
+	// Time is its region's agreed time, in a cluster with a standby.
+	Time time.Time `json:"time,omitzero"`
 	// NewestFormat is its build's. Release 0.3.0 neither gives nor reads it.
 	NewestFormat cluster.Format `json:"newest_format,omitempty"`
 	// SignIn is its copy of the sign-in policy, which Make does not read.
@@ -39,6 +42,8 @@ type Report struct {
 	Logged []*cluster.Layout `json:"logged,omitempty"`
 	// Replicas has every trace of a group: also parents that were split, replicas that the layout no longer lists, and tombstones.
 	Replicas []Replica `json:"replicas,omitempty"`
+	// Holdings are a standby node's.
+	Holdings []Holding `json:"holdings,omitempty"`
 }
 
 // Frozen reports whether the node's replicas are kept from changing.
@@ -59,6 +64,8 @@ type Replica struct {
 	// Term is the highest that the replica has heard of.
 	Term uint64 `json:"term,omitempty"`
 	Log  Log    `json:"log,omitzero"`
+	// Led, in a cluster with a standby, is the term in which it leads, or did when its process was frozen.
+	Led uint64 `json:"led,omitempty"`
 	// Floor bounds what the replica may have acknowledged and then forgotten.
 	Floor Entry `json:"floor,omitzero"`
 	// Firm, since format 4, is as much of that as is known to be committed, if the log has yet to reach it.

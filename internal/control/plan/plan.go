@@ -39,6 +39,8 @@ type Facts struct {
 	Weights map[cluster.GroupID]int
 	// Sound has the groups whose leaders know of nothing against a split.
 	Sound map[cluster.GroupID]bool
+	// Mirrored has, for each group, the standby's nodes that have all its history and follow it closely.
+	Mirrored map[cluster.GroupID][]cluster.NodeID
 	// Prepared and Divided have, for each group that is being split, the nodes that have prepared and started its heirs.
 	Prepared, Divided map[cluster.GroupID][]cluster.NodeID
 	SplitPace         SplitPace
@@ -78,6 +80,7 @@ func Next(l *cluster.Layout, facts Facts) *cluster.Layout {
 		}
 		p.balanceLeaders()
 		p.relieveLeaders()
+		p.placeMirrors()
 		return nil
 	})
 	return next

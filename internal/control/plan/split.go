@@ -177,5 +177,5 @@ func (s stage) admit(nodes []cluster.NodeID) bool {
 
 // upgrading reports whether the nodes may run different builds. Each replica divides its rows by itself, and they must agree.
 func (p *planner) upgrading() bool {
-	return slices.ContainsFunc(p.Living(), func(n cluster.Node) bool { return p.facts.Nodes[n.ID-1].Format != p.ActiveFormat() })
+	return slices.ContainsFunc(p.Members(), func(n cluster.Node) bool { return !n.Dead && p.facts.Nodes[n.ID-1].Format != p.ActiveFormat() })
 }

@@ -2,11 +2,13 @@ package drive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -28,7 +30,7 @@ func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	frozen, err := d.freeze(ctx, nodes)
 	var final Draft
 	if err == nil {
-		final, err = d.draft(ctx, frozen)
+		final, err = d.draftOnceDrained(ctx, frozen)
 	}
 	if err == nil && (final.WorseThan(agreed.Plan) || final.VoidsTokens && !agreed.VoidsTokens) {
 		err = ErrWorse
@@ -48,6 +50,26 @@ func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	}
 	_ = d.commit(ctx, final.Plan, nodes[1:]) // one that does not hear takes the plan from a peer
 	return final, nil
+}
+
+// draftOnceDrained waits in a switch for the standby, which goes on fetching while it is frozen.
+func (d Driver) draftOnceDrained(ctx context.Context, frozen []recovery.Report) (Draft, error) {
+	frozen = slices.Clone(frozen)
+	for began := time.Now(); ; wait.Sleep(ctx, shiftPause) {
+		draft, err := d.draft(ctx, frozen)
+		if !errors.Is(err, recovery.ErrBehind) || time.Since(began) > shiftPatience {
+			return draft, err
+		}
+		later, _ := each(ctx, frozen, d.Nodes.Stretch(freezeWithin), func(ctx context.Context, r recovery.Report) (recovery.Report, error) {
+			if !r.StandsBy() {
+				return r, nil
+			}
+			return d.Nodes.Report(ctx, r.Node)
+		})
+		for _, r := range later {
+			frozen[slices.IndexFunc(frozen, func(f recovery.Report) bool { return f.Node == r.Node })].Holdings = r.Holdings
+		}
+	}
 }
 
 // freeze asks again once all have answered, to show that they were frozen at one time. A node that had been

@@ -28,6 +28,8 @@ const (
 	compareWithin = 10 * time.Second
 	// A frozen node that is about to take a plan from a peer is asked again, so many times and so far apart.
 	followTries, followPause = 5, 200 * time.Millisecond
+	// A shift is planned again after shiftPause, for up to shiftPatience.
+	shiftPause, shiftPatience = 50 * time.Millisecond, 3 * time.Second
 )
 
 // Nodes reaches every node, whatever its epoch. epoch.Keeper describes the calls.
@@ -47,7 +49,7 @@ type Driver struct {
 	Nodes Nodes
 	Order recovery.Order
 	// StartSignIn makes a new epoch's sign-in policy from the listed nodes' reports, and says whether it voids all tokens.
-	StartSignIn func(*cluster.Layout, []recovery.Report) (start json.RawMessage, voids bool, err error)
+	StartSignIn func(*recovery.Plan, []recovery.Report) (start json.RawMessage, voids bool, err error)
 }
 
 // Draft is a plan, with what else an operator must know of it.
@@ -60,6 +62,20 @@ type Draft struct {
 
 // Plan changes nothing. Its result lists all the nodes that answer, except those that are to be left out.
 func (d Driver) Plan(ctx context.Context, leaveOut []string) (Draft, error) {
+	for began := time.Now(); ; {
+		draft, err := d.plan(ctx, leaveOut)
+		if !d.mayPass(err) || time.Since(began) > shiftPatience || !wait.Sleep(ctx, shiftPause) {
+			return draft, err
+		}
+	}
+}
+
+// mayPass reports whether a shift has been refused for something that may be over in a moment: an election, or the last entries of a lost region.
+func (d Driver) mayPass(err error) bool {
+	return errors.Is(err, recovery.ErrStillServes) || d.Order.Shift == recovery.Switch && recantpb.CodeOf(err) == recantpb.Code_CODE_UNAVAILABLE
+}
+
+func (d Driver) plan(ctx context.Context, leaveOut []string) (Draft, error) {
 	reports, err := d.gather(ctx, leaveOut)
 	for try := 1; err == nil && try < followTries && aboutToFollow(reports) && wait.Sleep(ctx, followPause); try++ {
 		reports, err = d.gather(ctx, leaveOut)
@@ -98,7 +114,7 @@ func (d Driver) gather(ctx context.Context, leaveOut []string) (reports []recove
 	widest := d.Nodes.Layout()
 	for asked := 0; asked < len(widest.Nodes); {
 		nodes := slices.DeleteFunc(slices.Clone(widest.Nodes[asked:]), func(n cluster.Node) bool {
-			return n.State == cluster.Removed || slices.Contains(leaveOut, n.Name)
+			return n.State == cluster.Removed || slices.Contains(leaveOut, n.Name) || d.Order.Shift == recovery.Takeover && !n.Standby
 		})
 		asked = len(widest.Nodes)
 		for _, r := range d.reportsOf(ctx, nodes) {
@@ -146,7 +162,7 @@ func (d Driver) draft(ctx context.Context, reports []recovery.Report) (Draft, er
 			draft.Reports = append(draft.Reports, r)
 		}
 	}
-	if plan.SignIn, draft.VoidsTokens, err = d.StartSignIn(plan.Layout, draft.Reports); err != nil {
+	if plan.SignIn, draft.VoidsTokens, err = d.StartSignIn(plan, draft.Reports); err != nil {
 		return Draft{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.Nodes.Stretch(compareWithin)*time.Duration(1+len(reports)/askedAtOnce))

@@ -116,7 +116,7 @@ func (n *fakeNodes) String() (text string) {
 }
 
 func (n *fakeNodes) driver() Driver {
-	return Driver{Nodes: n, StartSignIn: func(*cluster.Layout, []recovery.Report) (json.RawMessage, bool, error) {
+	return Driver{Nodes: n, StartSignIn: func(*recovery.Plan, []recovery.Report) (json.RawMessage, bool, error) {
 		return nil, false, nil
 	}}
 }

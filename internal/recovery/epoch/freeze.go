@@ -73,6 +73,10 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 	r := recovery.Report{
 		Node: k.Host.Self, Epoch: k.dataEpoch, Nonce: nonce, NewestFormat: cluster.Supported.Newest,
 		SignIn: k.SignIn.Copy(), Latest: max(latest, k.Now()), Layout: k.Control.Newest(), Logged: k.Control.Logged(k.ctx), Replicas: replicas,
+		Holdings: k.Standby.Holdings(),
+	}
+	if len(k.Layout().Standby()) > 0 {
+		r.Time = k.Host.Clock.Agreed()
 	}
 	for _, z := range k.Folder.state.Freezes {
 		r.Freezes = append(r.Freezes, recovery.Freeze{First: z.First, Rebooted: z.Lineage != k.Host.Lineage()})
@@ -150,7 +154,7 @@ func (k *Keeper) finish() error {
 	}
 	k.show()
 	k.takeSide()
-	if err := h.Follow(k.ctx, plan, trusted); err != nil {
+	if err := k.Standby.Follow(k.ctx, plan, func() error { return h.Follow(k.ctx, plan, trusted) }); err != nil {
 		return err
 	}
 	if err := f.setState(state{Start: f.state.Start}); err != nil {

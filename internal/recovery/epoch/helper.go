@@ -47,7 +47,7 @@ func (k *Keeper) awaitHelper() {
 			continue
 		}
 		known := k.presence().Start.Layout
-		members := known.Members()
+		members := known.Serving()
 		due := &Due{k.caller, members[int(uint32(turn))%len(members)], &start{Layout: known}, k.shown.Load().dataEpoch}
 		if due.helper.ID == k.Host.Self || due.try(k.ctx, k.Host.Store, k.Layout()) != nil {
 			continue

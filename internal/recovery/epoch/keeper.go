@@ -5,6 +5,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,6 +38,13 @@ type SignIn interface {
 	Restart(start json.RawMessage) error
 }
 
+// Standby is the node's mirrors, of which most nodes have none.
+type Standby interface {
+	Holdings() []recovery.Holding
+	// Follow readies them for a plan, and calls follow.
+	Follow(ctx context.Context, plan *recovery.Plan, follow func() error) error
+}
+
 // Config is what a Keeper needs.
 type Config struct {
 	Folder *Folder
@@ -52,8 +60,9 @@ type Config struct {
 // Keeper keeps a running node in its epoch.
 type Keeper struct {
 	Config
-	// Replay must be set before the node runs.
-	Replay Replay
+	// Replay and Standby must be set before the node runs.
+	Replay  Replay
+	Standby Standby
 	caller
 	chain *route.Method[*wire.ChainAt, *wire.ChainAt]
 	// ctx ends with Run. A step that has begun goes on until then, whatever becomes of whoever asked for it.
@@ -180,6 +189,9 @@ func (k *Keeper) Fenced() error {
 	}
 	return nil
 }
+
+// Serves returns an error if the node is fenced, or in the standby.
+func (k *Keeper) Serves() error { return cmp.Or(k.Fenced(), k.Layout().CheckServes(k.Host.Self)) }
 
 // fencedError is shown to anybody, so unlike the status it does not say what the node holds.
 func (k *Keeper) fencedError(f *fence) error {

@@ -14,7 +14,10 @@ func (t *Transport) voters(layout *cluster.Layout, isHub bool) hlc.Voters {
 	v.Sole = !slices.ContainsFunc(layout.AllGroups(), func(g cluster.GroupID) bool {
 		return !slices.Equal(layout.Established(g), []cluster.NodeID{t.Identity.Self})
 	})
-	for _, n := range layout.Living() {
+	if layout.IsStandby(t.Identity.Self) {
+		v.Sole = len(layout.Standby()) == 1
+	}
+	for _, n := range layout.Living(t.Identity.Self) {
 		v.Zones[hlc.NodeID(n.ID)] = n.Zone
 	}
 	return v

@@ -50,6 +50,9 @@ func (r *Replica) noteWantedLog() {
 	if away := cluster.NodeID(r.members().GetAway()); away != 0 && !layout.Node(away).Dead {
 		after = min(after, r.wantedAfter.Load()) // Raft no longer follows it
 	}
+	if len(layout.MirrorsOf(r.id)) > 0 {
+		after = min(after, max(r.tapped.upTo.Load(), r.wantedAfter.Load())) // the standby may have told only the last leader
+	}
 	r.wantedAfter.Store(after)
 }
 
@@ -200,7 +203,7 @@ func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final b
 	err := r.host.inLoop(ctx, func() {
 		applied := r.store.Applied().Index
 		// While Raft is stopped, the log may not have been fitted to the store.
-		if term, ok := r.log.termEver(c.last.Index); r.raft == nil || !ok || term != c.last.Term || c.last.Index > applied {
+		if term, ok := r.log.termEver(c.last.Index); r.raft == nil && !r.host.frozen.Load() || !ok || term != c.last.Term || c.last.Index > applied {
 			found = wal.ErrGone
 		} else if base = r.log.base.Index; c.last.Index < base {
 			trimmed = slices.Clone(r.log.trimmed)

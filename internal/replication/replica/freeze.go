@@ -24,6 +24,9 @@ import (
 // Freeze returns once the logs are durable, all that is known to be committed is applied, and nothing more will change.
 func (h *Host) Freeze(ctx context.Context) error {
 	h.frozen.Store(true)
+	if stop := h.stopMirroring.Load(); stop != nil {
+		(*stop)()
+	}
 	return h.arranging(ctx, func() error {
 		for _, r := range h.Replicas() {
 			r.endPreparing()
@@ -63,7 +66,7 @@ func (h *Host) SetFenced(fenced bool) {
 }
 
 // idle reports whether the replica takes no part. One that a plan has left in an earlier epoch only waits to be dropped.
-func (r *Replica) idle() bool { return r.host.frozen.Load() || r.superseded() }
+func (r *Replica) idle() bool { return r.host.resting() || r.superseded() }
 
 func (r *Replica) superseded() bool {
 	return r.voter.Known.GetVersion() > 0 && epochOf(r.voter.Known) < r.host.epochNumber()
@@ -74,6 +77,7 @@ func (r *Replica) halt() {
 	if term, err := r.log.Term(commit); err == nil {
 		r.voter.Committed = restart.LaterOf(r.committed(), restart.At(term, commit))
 	}
+	r.haltedLeading = max(r.haltedLeading, r.LeadTerm())
 	r.stopRaft()
 	r.voter.Abandon()
 	r.stopFetching()
@@ -145,6 +149,9 @@ func (r *Replica) outline() (o recovery.Replica, latest hlc.Timestamp) {
 	o = recovery.Replica{
 		Group: r.id, Term: r.voter.Term, Known: outlineOf(r.voter.Known), Stamp: applied.Stamp, Lacks: r.store.LacksUpTo(),
 		Log: recovery.Log{Committed: recovery.Entry(committed)}, Floor: recovery.Entry(floor),
+	}
+	if len(r.host.Layout().Mirrors) > 0 {
+		o.Led = max(r.haltedLeading, r.LeadTerm())
 	}
 	if firm := r.voter.FirmFloor(); r.log.end().Before(firm) {
 		o.Firm = recovery.Entry(firm)

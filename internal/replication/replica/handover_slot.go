@@ -18,7 +18,7 @@ const (
 func (r *Replica) PutOffHandovers() { r.steadyUntil.Store(time.Now().Add(steadyFor).UnixNano()) }
 
 func (r *Replica) inHandoverSlot() bool {
-	return r.inSlotAmong(len(r.host.Layout().Members()), r.host.Clock.Agreed())
+	return r.inSlotAmong(len(r.host.Layout().Serving()), r.host.Clock.Agreed())
 }
 
 func (r *Replica) inSlotAmong(nodes int, agreed time.Time) bool {

@@ -103,6 +103,9 @@ func (h *Host) matchLayout(ctx context.Context, layout *cluster.Layout, leaving 
 	if h.frozen.Load() || layout.Epoch != h.Layout().Epoch {
 		return nil
 	}
+	if h.standsBy() {
+		return h.mirror(ctx)
+	}
 	h.stopPreparing(layout)
 	for _, id := range layout.SeatsOn(h.Self) {
 		if err := h.seat(ctx, id); err != nil {

@@ -79,6 +79,8 @@ type Host struct {
 	Missed, Handovers Reasons
 	// Canvasser lets its voters answer reads without their leaders.
 	Canvasser *canvass.Canvasser
+	// Mirror must be, unless the node is never in a standby. It runs while the node is, until its context ends.
+	Mirror func(context.Context, Mirrors) error
 
 	holding               atomic.Pointer[holding]
 	onLead, onLeadControl []func(context.Context, *Replica)
@@ -98,6 +100,8 @@ type Host struct {
 	disk      diskSpace
 	stopping  atomic.Bool
 	frozen    atomic.Bool
+	// stopMirroring ends the last call of Mirror.
+	stopMirroring atomic.Pointer[context.CancelFunc]
 	// arranger is the lock that arranging takes.
 	arranger       chan struct{}
 	contradictions chan string

@@ -66,6 +66,9 @@ func (ds departures) end(r *Replica) {
 }
 
 func (r *Replica) awaitRedundancy(ctx context.Context) bool {
+	if r.Sealed() {
+		r.tapped.awaitEnd(ctx, r.store.Applied().Index)
+	}
 	for pause := shortestAskPause; ; pause = min(2*pause, longestAskPause) {
 		err := r.findSuccessors(ctx)
 		if err == nil {

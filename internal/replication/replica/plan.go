@@ -61,6 +61,9 @@ func (h *Host) Follow(ctx context.Context, plan *recovery.Plan, trusted bool) er
 		}
 		err := h.inLoop(ctx, func() {
 			clear(h.tombstones)
+			if plan.Order.Shift == recovery.Switch {
+				h.keepEnds(plan)
+			}
 			for _, r := range h.Replicas() {
 				if end, planned := ends[r.id]; planned && epochOf(r.voter.Known) < h.epochNumber() {
 					r.open(plan.Layout, end, trusted)

@@ -61,7 +61,7 @@ func (r *Replica) sealAfter(m members) *wire.Membership {
 
 // heirsToPrepare returns those that a layout plans for a replica that is to stay.
 func (r *Replica) heirsToPrepare(layout *cluster.Layout) cluster.Ranges {
-	if !slices.Contains(layout.Holders(r.id), r.host.Self) {
+	if !slices.Contains(layout.Holders(r.id), r.host.Self) && !slices.Contains(layout.Mirrors[r.id], r.host.Self) {
 		return nil
 	}
 	return layout.PlannedFor(r.id)

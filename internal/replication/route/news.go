@@ -15,6 +15,9 @@ import (
 // tell gives a call or a reply what its receiver must know before it acts on it.
 func (rt *Router) tell(b *wire.Bundle) {
 	b.Clock, b.Format = uint64(rt.Clock().Latest()), uint32(rt.Layout().ActiveFormat())
+	if rt.Layout().IsStandby(rt.host.Self) { // it causes no change, and its time is its own
+		b.Clock = 0
+	}
 }
 
 func (rt *Router) hear(b *wire.Bundle) {

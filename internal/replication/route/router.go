@@ -83,7 +83,10 @@ func (rt *Router) Routes() *recantpb.RoutesResponse {
 	epoch, layout := rt.Epoch(), rt.Layout()
 	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: epoch, Partitions: layout.Partitions, PacksValues: true, TakesHedges: rt.ReadsAside()}
 	index := make([]uint32, len(layout.Nodes)+1)
-	for i, n := range layout.Members() {
+	for _, n := range layout.Standby() {
+		routes.StandbyNodes, routes.Epoch = append(routes.StandbyNodes, &recantpb.NodeAddress{Name: n.Name, Grpc: n.GRPC, Http: n.URL()}), layout.LastRecovery().Epoch
+	}
+	for i, n := range layout.Serving() {
 		index[n.ID] = uint32(i)
 		routes.Nodes = append(routes.Nodes, &recantpb.NodeAddress{Name: n.Name, Grpc: n.GRPC, Http: n.URL(), Silent: rt.host.Peers.Silent(n.ID)})
 	}

@@ -130,7 +130,9 @@ type Pulse struct {
 	// What is free above the reserve of its store's volume.
 	SpareBytes uint64 `protobuf:"varint,15,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
 	// Since format 3.
-	Disk          *Disk `protobuf:"bytes,16,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk *Disk `protobuf:"bytes,16,opt,name=disk,proto3" json:"disk,omitempty"`
+	// From a node of the standby: the groups of which it has all history, and which it follows closely.
+	Mirrored      []uint32 `protobuf:"varint,70,rep,packed,name=mirrored,proto3" json:"mirrored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *Pulse) GetSpareBytes() uint64 {
 func (x *Pulse) GetDisk() *Disk {
 	if x != nil {
 		return x.Disk
+	}
+	return nil
+}
+
+func (x *Pulse) GetMirrored() []uint32 {
+	if x != nil {
+		return x.Mirrored
 	}
 	return nil
 }
@@ -1033,7 +1042,7 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\rLayoutVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"#\n" +
 	"\rLayoutChanges\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\"\xc3\x02\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\"\xdf\x02\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\x12'\n" +
@@ -1046,7 +1055,8 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\fneeded_bytes\x18\x0e \x01(\x04R\vneededBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x0f \x01(\x04R\n" +
 	"spareBytes\x12%\n" +
-	"\x04disk\x18\x10 \x01(\v2\x11.recant.wire.DiskR\x04disk\"\xea\x01\n" +
+	"\x04disk\x18\x10 \x01(\v2\x11.recant.wire.DiskR\x04disk\x12\x1a\n" +
+	"\bmirrored\x18F \x03(\rR\bmirrored\"\xea\x01\n" +
 	"\x04Disk\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
 	"\n" +

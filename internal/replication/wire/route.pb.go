@@ -398,7 +398,9 @@ type NodeReport struct {
 	SplitShortfallBytes uint64            `protobuf:"varint,4,opt,name=split_shortfall_bytes,json=splitShortfallBytes,proto3" json:"split_shortfall_bytes,omitempty"`
 	LayoutBranches      map[uint64]uint64 `protobuf:"bytes,5,rep,name=layout_branches,json=layoutBranches,proto3" json:"layout_branches,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Its folder has changes that it held when it was fenced, and the cluster lacked.
-	HasSalvage    bool `protobuf:"varint,6,opt,name=has_salvage,json=hasSalvage,proto3" json:"has_salvage,omitempty"`
+	HasSalvage bool `protobuf:"varint,6,opt,name=has_salvage,json=hasSalvage,proto3" json:"has_salvage,omitempty"`
+	// From a node of the standby.
+	Standby       *recantpb.StandbyStatus `protobuf:"bytes,70,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,11 +477,18 @@ func (x *NodeReport) GetHasSalvage() bool {
 	return false
 }
 
+func (x *NodeReport) GetStandby() *recantpb.StandbyStatus {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 var File_internal_replication_wire_route_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"%internal/replication/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\"\xe1\x01\n" +
+	"%internal/replication/wire/route.proto\x12\vrecant.wire\x1a\x15recantpb/recant.proto\x1a\x16recantpb/standby.proto\"\xe1\x01\n" +
 	"\x06Bundle\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12'\n" +
@@ -509,7 +518,7 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\".\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xe6\x03\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\x9a\x04\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.recant.v1.NodeStatusR\x04node\x12A\n" +
@@ -518,7 +527,8 @@ const file_internal_replication_wire_route_proto_rawDesc = "" +
 	"\x15split_shortfall_bytes\x18\x04 \x01(\x04R\x13splitShortfallBytes\x12T\n" +
 	"\x0flayout_branches\x18\x05 \x03(\v2+.recant.wire.NodeReport.LayoutBranchesEntryR\x0elayoutBranches\x12\x1f\n" +
 	"\vhas_salvage\x18\x06 \x01(\bR\n" +
-	"hasSalvage\x1aU\n" +
+	"hasSalvage\x122\n" +
+	"\astandby\x18F \x01(\v2\x18.recant.v1.StandbyStatusR\astandby\x1aU\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.recant.v1.ReplicaStatusR\x05value:\x028\x01\x1aA\n" +
@@ -555,8 +565,9 @@ var file_internal_replication_wire_route_proto_goTypes = []any{
 	nil,                            // 7: recant.wire.NodeReport.LayoutBranchesEntry
 	(*recantpb.Error)(nil),         // 8: recant.v1.Error
 	(*recantpb.NodeStatus)(nil),    // 9: recant.v1.NodeStatus
-	(*recantpb.ReplicaStatus)(nil), // 10: recant.v1.ReplicaStatus
-	(*recantpb.StatusRequest)(nil), // 11: recant.v1.StatusRequest
+	(*recantpb.StandbyStatus)(nil), // 10: recant.v1.StandbyStatus
+	(*recantpb.ReplicaStatus)(nil), // 11: recant.v1.ReplicaStatus
+	(*recantpb.StatusRequest)(nil), // 12: recant.v1.StatusRequest
 }
 var file_internal_replication_wire_route_proto_depIdxs = []int32{
 	1,  // 0: recant.wire.Bundle.parts:type_name -> recant.wire.Part
@@ -564,18 +575,19 @@ var file_internal_replication_wire_route_proto_depIdxs = []int32{
 	9,  // 2: recant.wire.NodeReport.node:type_name -> recant.v1.NodeStatus
 	6,  // 3: recant.wire.NodeReport.replicas:type_name -> recant.wire.NodeReport.ReplicasEntry
 	7,  // 4: recant.wire.NodeReport.layout_branches:type_name -> recant.wire.NodeReport.LayoutBranchesEntry
-	10, // 5: recant.wire.NodeReport.ReplicasEntry.value:type_name -> recant.v1.ReplicaStatus
-	0,  // 6: recant.wire.Routing.Call:input_type -> recant.wire.Bundle
-	0,  // 7: recant.wire.Routing.Brief:input_type -> recant.wire.Bundle
-	11, // 8: recant.wire.Nodes.Report:input_type -> recant.v1.StatusRequest
-	0,  // 9: recant.wire.Routing.Call:output_type -> recant.wire.Bundle
-	0,  // 10: recant.wire.Routing.Brief:output_type -> recant.wire.Bundle
-	5,  // 11: recant.wire.Nodes.Report:output_type -> recant.wire.NodeReport
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 5: recant.wire.NodeReport.standby:type_name -> recant.v1.StandbyStatus
+	11, // 6: recant.wire.NodeReport.ReplicasEntry.value:type_name -> recant.v1.ReplicaStatus
+	0,  // 7: recant.wire.Routing.Call:input_type -> recant.wire.Bundle
+	0,  // 8: recant.wire.Routing.Brief:input_type -> recant.wire.Bundle
+	12, // 9: recant.wire.Nodes.Report:input_type -> recant.v1.StatusRequest
+	0,  // 10: recant.wire.Routing.Call:output_type -> recant.wire.Bundle
+	0,  // 11: recant.wire.Routing.Brief:output_type -> recant.wire.Bundle
+	5,  // 12: recant.wire.Nodes.Report:output_type -> recant.wire.NodeReport
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_route_proto_init() }

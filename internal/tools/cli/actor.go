@@ -39,6 +39,7 @@ func (a *app) suspensionCommand(suspend bool, cmd *cobra.Command) *cobra.Command
 			} else {
 				a.printf("%s may write\n", reply.Actor)
 			}
+			a.noteStandby(reply.Standby)
 		})
 	})
 }

@@ -175,7 +175,7 @@ Exit codes: 0 done, 1 failed, 2 misused, 3 a rollback is complete with conflicts
 	}
 	section("Records", a.getCommand(), a.putCommand(), a.patchCommand(), a.deleteCommand(), a.transactCommand(), a.scanCommand(), a.queryCommand(), a.importCommand())
 	section("History and undo", a.historyCommand(), a.auditCommand(), a.rollbackCommand(), a.conflictsCommand())
-	section("Operations", a.tokenCommand(), a.actorCommand(), a.guardCommand(), a.partitionCommand(), a.indexCommand(), a.clusterCommand())
+	section("Operations", a.tokenCommand(), a.actorCommand(), a.guardCommand(), a.partitionCommand(), a.indexCommand(), a.clusterCommand(), a.standbyCommand())
 	section("Evidence and backups", a.checkpointCommand(), a.verifyCommand(), a.exportCommand(), a.backupCommand())
 	section("Running a cluster", a.hostingCommands()...)
 	root.AddCommand(a.versionCommand())

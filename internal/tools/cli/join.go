@@ -19,6 +19,7 @@ import (
 type joinFlags struct {
 	via                              []string
 	token, name, host, zone, machine string
+	standby                          bool
 }
 
 func (j *joinFlags) bind(cmd *cobra.Command) {
@@ -29,13 +30,14 @@ func (j *joinFlags) bind(cmd *cobra.Command) {
 	flags.StringVar(&j.host, "host", "", "with --join: where others reach this node, as `HOST[:PORT]`; it uses three ports from there")
 	flags.StringVar(&j.zone, "zone", "", "with --join: its `zone` (default: one of its own)")
 	flags.StringVar(&j.machine, "machine", "", "with --join: its `machine`, if several hosts share one (default: its host)")
+	flags.BoolVar(&j.standby, "standby", false, "with --join: it is in another region, and joins the standby")
 	cmd.MarkFlagsRequiredTogether("join", "name", "host")
 }
 
 func (j *joinFlags) join(ctx context.Context, o node.Options) error {
 	if len(j.via) == 0 {
-		if j.token+j.zone+j.machine != "" {
-			return recantpb.Invalidf("--token, --zone and --machine go with --join")
+		if j.token+j.zone+j.machine != "" || j.standby {
+			return recantpb.Invalidf("--token, --zone, --machine and --standby go with --join")
 		}
 		return nil
 	}
@@ -43,7 +45,7 @@ func (j *joinFlags) join(ctx context.Context, o node.Options) error {
 	if !ok {
 		return recantpb.Invalidf("--host must be HOST[:PORT], such as 10.0.0.4:7400, not %q", j.host)
 	}
-	self.Name, self.Zone, self.Machine = j.name, j.zone, j.machine
+	self.Name, self.Zone, self.Machine, self.Standby = j.name, j.zone, j.machine, j.standby
 	options := node.JoinOptions{Node: self, Token: cmp.Or(j.token, os.Getenv("RECANT_JOIN_TOKEN"))}
 	for _, address := range j.via {
 		if address = strings.TrimSpace(address); strings.Contains(address, "/") {

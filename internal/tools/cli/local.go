@@ -36,9 +36,15 @@ func (a *app) localCommand() *cobra.Command {
 	}
 	var count int
 	countFlag(add.Flags(), &count, "nodes", "the `number` of nodes to add (default 1)")
+	standby := add.Flags().Bool("standby", false, "have them join the standby")
 	cmd := parent("local", "Run a cluster of separate processes on this machine",
 		a.upCommand(),
-		a.managing(add, func(ctx context.Context, c *local.Cluster, _ []string) error { return c.Add(ctx, max(count, 1)) }),
+		a.managing(add, func(ctx context.Context, c *local.Cluster, _ []string) error {
+			if *standby {
+				return c.AddStandby(ctx, max(count, 1))
+			}
+			return c.Add(ctx, max(count, 1))
+		}),
 		a.managing(start, func(ctx context.Context, c *local.Cluster, args []string) error {
 			return c.Start(ctx, args[0], *offset)
 		}),
@@ -67,7 +73,8 @@ fenced, it says so and fails, and they go on running.
 
 cluster.json in the folder lists the nodes, and has a token with every role.`,
 		Example: `  recant local up --dir /tmp/recant
-  recant local up --dir /tmp/five --nodes 5 --replicas 5 --base-port 7500`,
+  recant local up --dir /tmp/five --nodes 5 --replicas 5 --base-port 7500
+  recant local up --dir /tmp/regions --standby 3 --node-arg --region-delay=80ms`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.Dir, err = a.localDir(); err != nil {
 				return err
@@ -86,6 +93,8 @@ cluster.json in the folder lists the nodes, and has a token with every role.`,
 	countFlag(flags, &o.Zones, "zones", "deal the nodes into this `number` of zones (default: each is its own)")
 	flags.IntVar(&o.BasePort, "base-port", defaultPort, "the first `port` of a new cluster, which uses three a node; 0 picks free ones")
 	flags.StringVar(&o.Cores, "cores", "", "confine all the nodes to these `cores`, such as 0-5 (Linux)")
+	countFlag(flags, &o.Standby, "standby", "add a standby with this `number` of nodes, unless there is one")
+	flags.StringVar(&o.StandbyCores, "standby-cores", "", "confine the standby's nodes to these other `cores`")
 	flags.BoolVar(&o.Upgrade, "upgrade", false, upgradeUsage)
 	flags.StringArrayVar(&o.NodeArgs, "node-arg", nil, "an `argument` for each \"recant node\", such as --cache=1GiB (repeatable)")
 	return cmd

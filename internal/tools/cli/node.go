@@ -73,6 +73,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 		return nil
 	})
 	offset := clockOffsetFlag(cmd)
+	flags.DurationVar(&o.RegionDelay, "region-delay", 0, "for drills: add this `time` to each round trip between a standby and the other region")
 	profileAddr := flags.String("pprof", "", "serve Go's profiles at this loopback `address`; port 0 picks one and logs it")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -156,6 +156,10 @@ func noteOn(g *recantpb.GroupPlan) string {
 func (a *app) printRecovered(reply *recantpb.RecoverResponse) {
 	a.printf("Epoch %d has begun, and every shard serves\n\n", reply.Plan.Epoch)
 	a.printPlan(reply.Plan)
+	a.printAfterRecovery(reply)
+}
+
+func (a *app) printAfterRecovery(reply *recantpb.RecoverResponse) {
 	if reply.Token != "" {
 		a.printf("\nEvery earlier token is void. Issue new ones with this, which takes the place of yours:\n%s\n", reply.Token)
 	}

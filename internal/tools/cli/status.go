@@ -60,6 +60,9 @@ func (a *app) printCluster(status *recantpb.StatusResponse, all bool) error {
 			a.printf("\n")
 			a.printTable(rows)
 		}
+		if s := status.Standby; s.GetReady() { // the advice has the other case
+			a.printf("\n%s\n", describeStandby(s))
+		}
 		a.printCautions(status)
 	})
 }
@@ -134,6 +137,9 @@ func nodeState(n *recantpb.NodeStatus) string {
 		state = "down"
 	case n.DiskFull:
 		state = "disk full"
+	}
+	if n.Standby {
+		state += ", standby"
 	}
 	if n.State != "active" {
 		state += ", " + n.State

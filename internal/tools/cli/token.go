@@ -51,7 +51,7 @@ func (a *app) changingSignIn(cmd *cobra.Command, done string, call signInCall) *
 		if err != nil {
 			return err
 		}
-		return a.result(change, func() { a.printf("%s\n", done) })
+		return a.result(change, func() { a.printf("%s\n", done); a.noteStandby(change.Standby) })
 	})
 }
 

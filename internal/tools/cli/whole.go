@@ -70,6 +70,9 @@ func lacking(status, earlier *recantpb.StatusResponse) string {
 			return n.Name + " is waiting for the time"
 		}
 	}
+	if s := status.Standby; s != nil && !s.Ready {
+		return "the standby could not take over, as " + s.Lacking
+	}
 	applied := map[uint32]uint64{}
 	for _, g := range cmp.Or(earlier, status).Groups {
 		applied[g.FirstShard] = mostApplied(g)

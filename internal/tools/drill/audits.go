@@ -181,11 +181,12 @@ func (d *drill) export(c *crew, done *[]*listing) error {
 	for c.open.Err() == nil {
 		l := d.newListing(check.Query{From: d.loaded + 1}, defaultPageRows)
 		l.export = true
+		began := time.Now()
 		err := d.read(c.ctx, d.cluster.exporter, l, func(rows int) bool {
 			d.meters.exported.Add(int64(rows))
 			return c.open.Err() == nil
 		})
-		if err != nil {
+		if err != nil && (client.CodeOf(err) != client.CodeInvalid || !d.region.spans(began)) {
 			return err
 		}
 		*done = append(*done, l)

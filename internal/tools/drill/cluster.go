@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type cluster struct {
 	processes *local.Cluster
 	// ownDir is the folder of a cluster that the drill started.
 	ownDir string
+	// lost has the nodes that went with their region.
+	lost []string
 
 	admin, staff, jobs, auditor, exporter, operator *client.Client
 	dialed                                          []io.Closer
@@ -85,10 +88,11 @@ func (c *cluster) start(ctx context.Context, o *Options) (config client.Config, 
 	if c.ownDir, err = os.MkdirTemp("", "recant-drill-"); err != nil {
 		return config, err
 	}
-	c.processes, err = local.Up(ctx, local.Options{
-		Dir: c.ownDir, Binary: o.Binary, Nodes: o.Nodes, Shards: shards, Groups: o.groups(), BasePort: o.BasePort, Cores: o.ServerCores,
-	})
-	if err != nil {
+	shape := local.Options{Dir: c.ownDir, Binary: o.Binary, Nodes: o.Nodes, Shards: shards, Groups: o.groups(), BasePort: o.BasePort, Cores: o.ServerCores}
+	if o.Standby {
+		shape.Standby, shape.StandbyCores, shape.NodeArgs = cmp.Or(o.Nodes, local.DefaultNodes), o.StandbyCores, []string{"--region-delay=" + regionDelay.String()}
+	}
+	if c.processes, err = local.Up(ctx, shape); err != nil {
 		return config, fmt.Errorf("starting the cluster: %w", err)
 	}
 	return client.Config{Token: c.processes.Token, Addrs: c.processes.Addrs()}, nil
@@ -113,7 +117,9 @@ func (c *cluster) stop(keep bool) (err error) {
 		return err
 	}
 	for _, node := range c.processes.Nodes {
-		if running, runningErr := c.processes.Running(node.Name); !running {
+		if running, runningErr := c.processes.Running(node.Name); slices.Contains(c.lost, node.Name) {
+			continue
+		} else if !running {
 			err = errors.Join(err, runningErr, fmt.Errorf("%s is no longer running; see %s", node.Name, c.processes.LogPath(node.Name)))
 		} else if !keep {
 			err = errors.Join(err, c.processes.Kill(node.Name))
@@ -140,6 +146,7 @@ func (c *cluster) status(ctx context.Context) (*recantpb.StatusResponse, error) 
 	if err != nil {
 		return nil, fmt.Errorf("asking for the cluster's status: %w", err)
 	}
+	status.Nodes = slices.DeleteFunc(status.Nodes, (*recantpb.NodeStatus).GetStandby) // the figures are the serving region's
 	return status, nil
 }
 

@@ -94,6 +94,14 @@ func TestKillsInTheMiddleOfTheUndo(t *testing.T) {
 	}
 }
 
+func TestTheRegionIsLostInTheMiddleOfTheUndo(t *testing.T) {
+	slow.Test(t)
+	r := runDrill(t, small+" --faults lose-region")
+	if len(r.Faults) != 1 || len(r.Faults[0].Nodes) != 3 || r.Lost == nil || *r.LostS <= 0 || *r.TakeoverS <= 0 {
+		t.Errorf("the faults were %+v, and the loss %+v", r.Faults, r.Lost)
+	}
+}
+
 func TestBulkMergeAfterRepeatedUndoInThreeParts(t *testing.T) {
 	slow.Test(t)
 	// Each further edit makes a record less likely to merge. At a higher rate, few are left by the time that a slow machine gets to them.

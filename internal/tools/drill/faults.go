@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/tools/drill/check"
+	"github.com/harbor-mutual/recant/internal/tools/local"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -41,7 +42,7 @@ type FaultReport struct {
 }
 
 func (d *drill) faultIsDue() bool {
-	return d.Fault != NoFault && !slices.ContainsFunc(d.report.Faults, func(f FaultReport) bool { return f.MidUndo })
+	return d.Fault != NoFault && !d.region.lost.Load() && !slices.ContainsFunc(d.report.Faults, func(f FaultReport) bool { return f.MidUndo })
 }
 
 // withFault runs a rollback, kills nodes as soon as one of its reverts shows, and starts them again.
@@ -57,6 +58,7 @@ func (d *drill) withFault(ctx context.Context, of *undo) (*undo, error) {
 	}
 	var u *undo
 	var fault *FaultReport
+	d.region.beginUndo()
 	both, bothCtx := errgroup.WithContext(ctx)
 	undoing, stop := context.WithCancel(bothCtx)
 	both.Go(func() (err error) {
@@ -65,7 +67,7 @@ func (d *drill) withFault(ctx context.Context, of *undo) (*undo, error) {
 		return err
 	})
 	// Nodes take turns, since one that has just come back may lead nothing yet.
-	nodes, try := d.cluster.processes.Nodes, len(d.undos)
+	nodes, try := slices.DeleteFunc(slices.Clone(d.cluster.processes.Nodes), func(n local.Node) bool { return d.cluster.processes.Far(n.Name) }), len(d.undos)
 	victim := nodes[(d.report.Seed+uint64(try))%uint64(len(nodes))].Name
 	watching, seen := context.WithCancel(undoing)
 	defer seen()
@@ -75,6 +77,10 @@ func (d *drill) withFault(ctx context.Context, of *undo) (*undo, error) {
 	}
 	both.Go(func() (err error) {
 		reverted := d.awaitRevert(watching, watched, before)
+		if reverted && d.Fault == LoseRegion {
+			fault, err = d.loseRegion(bothCtx, undoing, func() error { seen(); return hindering.Wait() })
+			return err
+		}
 		seen()
 		if err = hindering.Wait(); reverted && err == nil {
 			fault, err = d.killAndRestart(bothCtx, victim)

@@ -22,6 +22,8 @@ const (
 	NoFault Fault = "none"
 	KillOne Fault = "kill"
 	KillAll Fault = "kill-all"
+	// LoseRegion kills all but the standby for good.
+	LoseRegion Fault = "lose-region"
 )
 
 // Options describe one run. WithProfile fills in what they leave out.
@@ -72,6 +74,9 @@ type Options struct {
 	// The cluster that the drill starts, unless it is given one. Binary is as in local.Options.
 	Nodes  int `json:"nodes"`
 	Groups int `json:"groups"`
+	// Standby gives a new cluster one, with as many nodes again.
+	Standby      bool   `json:"standby,omitempty"`
+	StandbyCores string `json:"standby_cores,omitempty"`
 	// GroupsForNode, if not zero, sets the default for Groups.
 	GroupsForNode int    `json:"-"`
 	ServerCores   string `json:"server_cores"`
@@ -132,6 +137,7 @@ func (o Options) WithProfile() (Options, error) {
 	o.Records = cmp.Or(o.Records, max(p.Records, int(min(math.Ceil(o.leastRecords()), math.MaxInt32))))
 	o.Rate, o.JobSessions, o.Duration = cmp.Or(o.Rate, p.Rate), cmp.Or(o.JobSessions, p.JobSessions), cmp.Or(o.Duration, p.Duration)
 	o.Fault, o.Interface, o.Connections = cmp.Or(o.Fault, p.Fault), cmp.Or(o.Interface, p.Interface), cmp.Or(o.Connections, p.Connections)
+	o.Standby = o.Standby || o.Fault == LoseRegion
 	return o, nil
 }
 
@@ -247,8 +253,12 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the exports must number 0 to %d, not %d", maxExports, o.Exports)
 	case float64(o.share().harborRate())*o.Duration.Seconds() > maxChanges:
 		return fmt.Errorf("%d changes a second for %v is more than the checker's limit of %.0f changes for each part", o.Rate, o.Duration, maxChanges)
-	case o.Fault != NoFault && o.Fault != KillOne && o.Fault != KillAll:
-		return fmt.Errorf("there is no fault %q: use %s, %s or %s", o.Fault, NoFault, KillOne, KillAll)
+	case o.Fault != NoFault && o.Fault != KillOne && o.Fault != KillAll && o.Fault != LoseRegion:
+		return fmt.Errorf("there is no fault %q: use %s, %s, %s or %s", o.Fault, NoFault, KillOne, KillAll, LoseRegion)
+	case o.Existing != nil && o.Standby || o.StandbyCores != "" && !o.Standby:
+		return errors.New("a standby, its cores and the loss of a region are only for a cluster that the drill starts with one")
+	case o.Fault == LoseRegion && o.Interface != "" && o.Interface != GoClient:
+		return errors.New("only the Go client finds the standby by itself, so the loss of a region needs --interface client")
 	case o.Existing != nil && (o.ServerCores != "" || o.Groups != 0 || o.Nodes != 0):
 		return errors.New("nodes, groups and cores can be set only for a cluster that the drill starts")
 	case o.Fault != NoFault && o.Existing != nil && o.ExistingDir == "":

@@ -44,6 +44,9 @@ func (r *Report) Print(out io.Writer) {
 	}
 	line("  bad records\t%.1f%% rewritten by jobs, %.1f%% by staff; %.1f%% as many derived, %.1f%% by chains",
 		100*r.Shares.RewrittenByJobs, 100*r.Shares.RewrittenByStaff, 100*r.Shares.Derived, 100*r.Shares.Chained)
+	if r.Lost != nil {
+		line("  takeover\t%.2f s. Lost: the last %.2f s, with %s writes. %d records built on those are flagged", *r.TakeoverS, *r.LostS, thousands(r.Lost.Writes), r.Lost.Flagged)
+	}
 	for _, f := range r.Faults {
 		when := "in the middle of a rollback"
 		if !f.MidUndo {

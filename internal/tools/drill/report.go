@@ -72,6 +72,10 @@ type Report struct {
 	ClientCPUMicros      float64 `json:"client_cpu_us_per_change"`
 
 	Faults []FaultReport `json:"faults"`
+	// With the loss of a region: the time from the standby's cut to that, and from then until a write was acknowledged.
+	LostS     *float64    `json:"lost_s,omitempty"`
+	TakeoverS *float64    `json:"takeover_s,omitempty"`
+	Lost      *LossReport `json:"lost,omitempty"`
 	// Unchecked says that the drill failed after the measured time. The report then has no verdict, gates or sizes.
 	Unchecked  bool                    `json:"unchecked,omitzero"`
 	Checked    Checked                 `json:"checked"`

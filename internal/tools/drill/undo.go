@@ -118,7 +118,7 @@ func (d *drill) runRollback(ctx context.Context, selector *recantpb.Selector) (d
 		}
 		done.Cut, done.Counts = check.Version(plan.Cut), countsOf(plan)
 	}
-	if status, err = d.follow(ctx, status, complete, planning, running); err != nil {
+	if status, err = d.followToEnd(ctx, status); err != nil {
 		return done, err
 	}
 	cut, counts := check.Version(status.Cut), countsOf(status)

@@ -17,7 +17,9 @@ import (
 
 // Add has new nodes join the running cluster, and returns once they are ready. They are the last in
 // c.Nodes. Shards then move to them in the background. It must not run beside c's other methods.
-func (c *Cluster) Add(ctx context.Context, count int) error {
+func (c *Cluster) Add(ctx context.Context, count int) error { return c.add(ctx, count, false) }
+
+func (c *Cluster) add(ctx context.Context, count int, standby bool) error {
 	if count < 1 || len(c.Nodes)+count > MaxNodes {
 		return fmt.Errorf("a local cluster has at most %d nodes, so it cannot take %d more", MaxNodes, count)
 	}
@@ -27,7 +29,7 @@ func (c *Cluster) Add(ctx context.Context, count int) error {
 	}
 	before := len(c.Nodes)
 	for i := 0; i < count && err == nil; i++ {
-		err = c.join(ctx, token)
+		err = c.join(ctx, token, standby)
 	}
 	var starts errgroup.Group
 	for _, name := range c.names()[before:] {
@@ -50,7 +52,7 @@ func (c *Cluster) joinToken(ctx context.Context) (*recantpb.JoinToken, error) {
 	return conn.Service().CreateJoinToken(ctx, &recantpb.CreateJoinTokenRequest{Reason: "recant local add"})
 }
 
-func (c *Cluster) join(ctx context.Context, token *recantpb.JoinToken) error {
+func (c *Cluster) join(ctx context.Context, token *recantpb.JoinToken, standby bool) error {
 	var member cluster.Node
 	err := c.locked(func() error {
 		if err := c.read(launchFile, &c.launch); err != nil {
@@ -65,6 +67,9 @@ func (c *Cluster) join(ctx context.Context, token *recantpb.JoinToken) error {
 			return err
 		}
 		member = c.launch.nextMember(addrs)
+		if member.Standby = standby; c.joinsFar(standby) {
+			c.launch.Far = append(c.launch.Far, member.Name)
+		}
 		return c.write(launchFile, c.launch)
 	})
 	if err != nil {

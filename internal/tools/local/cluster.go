@@ -71,6 +71,9 @@ type launch struct {
 	Zones    int      `json:"zones,omitempty"`
 	Cores    string   `json:"cores,omitempty"`
 	NodeArgs []string `json:"node_args,omitempty"`
+	// Far has the nodes of the region that began as the standby, which run on StandbyCores if those are given.
+	Far          []string `json:"far,omitempty"`
+	StandbyCores string   `json:"standby_cores,omitempty"`
 	// Addrs has, for each node that it ever had, every address that it listens on.
 	Addrs map[string][]string `json:"addrs"`
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/node"
 )
@@ -87,11 +88,12 @@ func (c *Cluster) spawn(name string, clockOffset time.Duration) error {
 		return err
 	}
 	defer log.Close()
-	cores, err := parseCores(c.launch.Cores)
+	listed, sharers := c.coresOf(name)
+	cores, err := parseCores(listed)
 	if err != nil {
 		return err
 	}
-	cmd, err := c.command(name, clockOffset, len(cores))
+	cmd, err := c.command(name, clockOffset, (len(cores)+sharers-1)/sharers)
 	if err != nil {
 		return err
 	}
@@ -126,7 +128,7 @@ func (c *Cluster) command(name string, clockOffset time.Duration, cores int) (cm
 	}
 	args := []string{"node", "--dir", filepath.Join(c.Dir, name), fmt.Sprint("--cache=", cache)}
 	if cores > 0 {
-		args = append(args, fmt.Sprint("--cores=", (cores+len(c.Nodes)-1)/len(c.Nodes)))
+		args = append(args, fmt.Sprint("--cores=", cores))
 	}
 	if c.Upgrade {
 		args = append(args, "--upgrade")
@@ -161,6 +163,9 @@ func (c *Cluster) watch(ctx context.Context, name, path string, see func(error))
 			return true, errExited
 		}
 		err := probe(ctx, node.HTTP+path)
+		if err != nil && strings.Contains(err.Error(), name+" "+cluster.StandsBy) { // it is as ready as it will be
+			err = nil
+		}
 		see(err)
 		return err == nil, err
 	})

@@ -37,6 +37,9 @@ type Options struct {
 	BasePort int
 	// Cores, such as "0-5,8", are shared by all the nodes. Empty means no limit.
 	Cores string
+	// Standby is how many nodes join as a standby, unless there is one. They share StandbyCores instead, if those are given.
+	Standby      int
+	StandbyCores string
 	// NodeArgs are added to each `recant node` command.
 	NodeArgs []string
 	// Upgrade starts the nodes with --upgrade, this time only.
@@ -51,8 +54,10 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if o.Nodes < 0 || o.Nodes > MaxNodes {
 		return nil, fmt.Errorf("a local cluster has from 1 to %d nodes, not %d", MaxNodes, o.Nodes)
 	}
-	if _, err := parseCores(o.Cores); err != nil {
-		return nil, err
+	for _, cores := range []string{o.Cores, o.StandbyCores} {
+		if _, err := parseCores(cores); err != nil {
+			return nil, err
+		}
 	}
 	c, err := openOrCreate(o)
 	if err != nil {
@@ -71,6 +76,11 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	})
 	if err == nil {
 		err = c.onEach(ctx, func(ctx context.Context, _ int, name string) error { return c.awaitReady(ctx, name) })
+	}
+	if missing := o.Standby - len(c.launch.Far); err == nil && missing > 0 {
+		c.justMade = false
+		started = append(started, slices.Repeat([]bool{true}, missing)...)
+		err = c.AddStandby(ctx, missing)
 	}
 	if errors.As(err, new(stuckError)) {
 		return nil, err
@@ -120,7 +130,7 @@ func (c *Cluster) create(o Options) error {
 	if err != nil {
 		return err
 	}
-	c.launch = launch{BasePort: o.BasePort, Zones: o.Zones, Cores: o.Cores, NodeArgs: o.NodeArgs, Addrs: map[string][]string{}}
+	c.launch = launch{BasePort: o.BasePort, Zones: o.Zones, Cores: o.Cores, StandbyCores: o.StandbyCores, NodeArgs: o.NodeArgs, Addrs: map[string][]string{}}
 	var members []cluster.Node
 	for ; len(addrs) > 0; addrs = addrs[portsPerNode:] {
 		member := c.launch.nextMember(addrs)
@@ -145,13 +155,14 @@ func (c *Cluster) adjust(o Options) error {
 		if err := c.forgetRemoved(layout); err != nil {
 			return err
 		}
-		held := []int{len(c.Nodes), int(layout.Shards), len(layout.Ranges) - len(layout.Former), layout.Replicas(), cmp.Or(c.launch.Zones, len(c.Nodes))}
+		near := len(slices.DeleteFunc(c.names(), c.Far))
+		held := []int{near, int(layout.Shards), len(layout.Ranges) - len(layout.Former), layout.Replicas(), cmp.Or(c.launch.Zones, near)}
 		if !slices.EqualFunc([]int{o.Nodes, o.Shards, o.Groups, o.Replicas, o.Zones}, held, func(asked, held int) bool { return asked == 0 || asked == held }) {
 			return fmt.Errorf("%s already holds a cluster of %d nodes and %d shards, in %d groups of %d replicas and %d zones; "+
 				"use another folder for a different one, `recant local add` or `recant restore`", c.Dir, held[0], held[1], held[2], held[3], held[4])
 		}
 	}
-	c.launch.Cores = cmp.Or(o.Cores, c.launch.Cores)
+	c.launch.Cores, c.launch.StandbyCores = cmp.Or(o.Cores, c.launch.Cores), cmp.Or(o.StandbyCores, c.launch.StandbyCores)
 	if o.NodeArgs != nil {
 		c.launch.NodeArgs = o.NodeArgs
 	}

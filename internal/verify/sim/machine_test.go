@@ -40,6 +40,8 @@ type machine struct {
 	skew    atomic.Int64
 	process atomic.Pointer[process]
 	budget  atomic.Pointer[budget.Budget]
+	// joinsStandby is for a machine that has yet to join.
+	joinsStandby bool
 	// vault is what it finds at any archive's location.
 	vault atomic.Pointer[archivetest.Memory]
 }

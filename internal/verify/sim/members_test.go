@@ -53,7 +53,7 @@ func (m *machine) join(token *recantpb.JoinToken, zone string) error {
 	options.FS, _ = m.disk.Mount()
 	return node.Join(context.Background(), options, node.JoinOptions{
 		Via: token.Addresses, Token: token.Token,
-		Node: cluster.Node{Name: m.name, Zone: zone, HTTP: host + ":1", GRPC: m.address(), Peer: host + ":3"},
+		Node: cluster.Node{Name: m.name, Zone: zone, Standby: m.joinsStandby, HTTP: host + ":1", GRPC: m.address(), Peer: host + ":3"},
 	})
 }
 

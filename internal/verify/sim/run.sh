@@ -8,6 +8,7 @@
 # With HEALING=1, the disks are replaced in turn.
 # With SPLITTING=1, groups are split. With RECOVERING=1, disasters strike and an operator recovers from them.
 # With ACROSS=1, the work is transactions across groups. With GAP=1, majorities are lost amid transactions, lookups and rollbacks.
+# With REGION=1, a standby follows through faults in both regions, and takes over or is switched to.
 set -euo pipefail
 first=${1:?usage: run.sh SEED [LAST_SEED]}
 cd "$(dirname "$0")"
@@ -28,7 +29,7 @@ CGO_ENABLED=0 go test -c -trimpath -vet=off -overlay "$work/overlay.json" -o "$w
 # Any other variable would move addresses, and with them the schedule.
 export work settings='RECANT_SLOW=1 GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB GODEBUG=asyncpreemptoff=1'
 # With no preemption, only a signal can stop a goroutine that spins. It prints all stacks.
-run() { timeout -s QUIT 20 env -i $settings "$work/sim.test" -test.run "^Test${MOVING:+Moving}${ARCHIVE:+Archive}${HEALING:+Healing}${SPLITTING:+Splitting}${RECOVERING:+Recovering}${ACROSS:+Across}${GAP:+Gap}Seeds\$" -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
+run() { timeout -s QUIT 20 env -i $settings "$work/sim.test" -test.run "^Test${MOVING:+Moving}${ARCHIVE:+Archive}${HEALING:+Healing}${SPLITTING:+Splitting}${RECOVERING:+Recovering}${ACROSS:+Across}${GAP:+Gap}${REGION:+Region}Seeds\$" -test.v -sim.log -sim.seeds 1 -sim.seed "$1" 2>&1; }
 if [ $# -eq 1 ]; then
 	run "$first"
 	exit
@@ -39,7 +40,7 @@ report() {
 		echo "ok $1: $(sed -n 's/.*_test.go:[0-9]*: \(.*fingerprint\)/\1/p' <<<"$output")"
 	else
 		why=$(grep -oE '[a-z-]+: [0-9]+ violations' <<<"$output" || grep -m1 -E '_test.go:[0-9]+: |^panic|^fatal|^SIGQUIT' <<<"$output")
-		echo "FAIL $1: ${why//$'\n'/, }; replay with ${MOVING:+MOVING=1 }${ARCHIVE:+ARCHIVE=1 }${HEALING:+HEALING=1 }${SPLITTING:+SPLITTING=1 }${RECOVERING:+RECOVERING=1 }${ACROSS:+ACROSS=1 }${GAP:+GAP=1 }internal/verify/sim/run.sh $1"
+		echo "FAIL $1: ${why//$'\n'/, }; replay with ${MOVING:+MOVING=1 }${ARCHIVE:+ARCHIVE=1 }${HEALING:+HEALING=1 }${SPLITTING:+SPLITTING=1 }${RECOVERING:+RECOVERING=1 }${ACROSS:+ACROSS=1 }${GAP:+GAP=1 }${REGION:+REGION=1 }internal/verify/sim/run.sh $1"
 		return 1
 	fi
 }

@@ -27,6 +27,7 @@ func newLoneNode(p parts) *loneNode {
 func (*loneNode) Stretch(d time.Duration) time.Duration            { return d }
 func (*loneNode) Self() cluster.NodeID                             { return 1 }
 func (*loneNode) Fenced() error                                    { return nil }
+func (*loneNode) Serves() error                                    { return nil }
 func (n *loneNode) Layout() *cluster.Layout                        { return n.layout }
 func (n *loneNode) Last() *recovery.Plan                           { return n.last.Load() }
 func (*loneNode) Compare(context.Context, []recovery.Report) error { return nil }

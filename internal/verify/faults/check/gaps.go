@@ -106,6 +106,11 @@ func (c *checker) lostOnlyInGaps() {
 		}
 	}
 	eachList(c.told, accountFor)
+	for _, e := range c.told.Ledger {
+		if r := c.Recovery; r != nil && r.Cut != 0 && !c.holds(e.Version <= r.Cut || !c.inGap("", e.Version)) {
+			c.failf("%s has the version %v, which is after the takeover's cut and in its gap", e.Key, version(e.Version))
+		}
+	}
 	for _, w := range c.told.Writes {
 		for _, a := range w.Attempts {
 			accountFor(a.Call, []history.Row{{Key: w.Request.Key, Version: a.Version}})
@@ -135,6 +140,9 @@ func (c *checker) tornListed() {
 			}
 		}
 	}
+	if c.Recovery.Cut != 0 && len(want) > 0 {
+		c.failf("a takeover has left these transactions in part: %v", want)
+	}
 	if c.result.Checked = len(want); !maps.Equal(got, want) {
 		c.failf("the torn transactions, with how many changes they kept of how many, are listed as %v, and are %v", got, want)
 	}
@@ -142,6 +150,9 @@ func (c *checker) tornListed() {
 
 // unconfirmed reports whether a change was decided within a gap. The lowest key of a transaction decides it.
 func (c *checker) unconfirmed(e *entry) bool {
+	if c.Recovery != nil && c.Recovery.Cut != 0 {
+		return false
+	}
 	key := e.Key
 	if e.write != nil {
 		for _, w := range e.write.Together() {

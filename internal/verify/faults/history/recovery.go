@@ -10,6 +10,8 @@ import (
 type Recovery struct {
 	// The disks that go on had all that was answered before Safe. Done is when the recovery returned.
 	Safe, Done time.Time
+	// Cut is set if a standby took over. It kept all that was committed up to there, and nothing else.
+	Cut uint64
 	// Gaps are the ledger's.
 	Gaps []*pb.Gap
 	// Torn is from a verification.

@@ -54,6 +54,9 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 	if o.sharesProxies() {
 		options.NodeArgs = append(options.NodeArgs, "--listen="+nodeHost)
 	}
+	if o.Region {
+		options.NodeArgs = append(options.NodeArgs, "--region-delay=80ms")
+	}
 	if o.SmallCaches {
 		options.NodeArgs = append(options.NodeArgs, "--cache=4MiB")
 	}
@@ -73,7 +76,12 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 		r.names = append(r.names, n.Name)
 	}
 	r.publishMembers()
-	if o.Moving { // nodes then pass addresses on to each other, so none can have a view of its own
+	if o.Region {
+		if err := r.AddStandby(ctx, len(r.names)); err != nil {
+			return r, err
+		}
+	}
+	if o.Moving || o.Region { // nodes then pass addresses on to each other, so none can have a view of its own
 		r.layout, err = node.KnownLayout(r.path(r.names[0]))
 		return r, err
 	}

@@ -192,7 +192,10 @@ func (e *episode) replenish() (err error) {
 // misplaced objects to a status that does not show exactly the members, or in which a group is moving,
 // lacks a replica, or is not in every zone.
 func (r *rig) misplaced(status *pb.StatusResponse) error {
-	if len(status.Nodes) != len(r.names) {
+	if s := status.Standby; s != nil && !s.Ready {
+		return fmt.Errorf("the standby is not ready: %v", s)
+	}
+	if serving := slices.DeleteFunc(slices.Clone(status.Nodes), (*pb.NodeStatus).GetStandby); len(serving) != len(r.names) {
 		return fmt.Errorf("the members are %v, and the status lists %v", r.names, status.Nodes)
 	}
 	for _, g := range status.Groups {

@@ -70,6 +70,9 @@ type Options struct {
 	// Gap ends the faults by destroying all disks but one that has fallen behind. It then recovers the cluster, and
 	// injects as many faults again. Every node must have every shard, and it does not go with Restore.
 	Gap bool
+	// Region gives the cluster a standby, 80 ms away. The faults end with the loss of all other nodes, and the standby takes over
+	// and gets as many again. Its links cannot be cut. It goes with none of Restore, Gap and Moving.
+	Region bool
 	// Moving makes the main faults changes of membership, in a cluster of three zones. Its links cannot be cut.
 	Moving bool
 	// SplitInto starts the cluster with one group. Each episode then doubles the groups as its faults begin, until there are so many.
@@ -170,6 +173,9 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	if o.Gap {
 		config.Faults, config.Restore, config.Loses = r.playUntilLoss, r.recoverWithGap, true
 	}
+	if o.Region {
+		config.Faults, config.Restore, config.Loses = r.playUntilRegionIsLost, r.takeOver, true
+	}
 	h, err := workload.Run(ctx, config)
 	if err != nil {
 		return nil, err
@@ -215,7 +221,7 @@ func (o Options) usableFaults() ([]fault, error) {
 		}
 	}
 	faults = slices.DeleteFunc(faults, func(f fault) bool {
-		return f.needs != nil && !f.needs(o) || o.Moving && f.family == networkFamily || len(named) > 0 && !slices.Contains(named, f.name)
+		return f.needs != nil && !f.needs(o) || (o.Moving || o.Region) && f.family == networkFamily || len(named) > 0 && !slices.Contains(named, f.name)
 	})
 	if len(faults) == 0 || len(o.Script) > 0 && len(faults) < len(slices.Compact(slices.Sorted(slices.Values(named)))) {
 		return nil, fmt.Errorf("the faults %q need privileges, small disks or another kind of cluster", named)

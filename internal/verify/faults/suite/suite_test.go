@@ -84,6 +84,12 @@ func TestShortFormAcrossAGap(t *testing.T) {
 	requireCases(t, result, "lost-only-in-gaps", "gaps-reviewed")
 }
 
+func TestShortFormAcrossALostRegion(t *testing.T) {
+	slow.Test(t)
+	result := playMix(t, shortMix().WithTransactions(), suite.Options{Region: true, Script: []string{"kill"}})
+	requireCases(t, result, "lost-only-in-gaps", "atomic-transactions")
+}
+
 func requireCases(t *testing.T, result *suite.Result, promises ...string) {
 	for _, r := range result.Report.Results {
 		if !slices.Contains(promises, r.Promise) {

@@ -12,6 +12,7 @@ import { waits } from './waits.js';
 
 /** An offset beyond this is worth an operator's attention, though it cannot reorder history. */
 const NOTABLE_OFFSET_MS = 100;
+const NOTABLE_LAG_S = 2;
 const GROUPS_SHOWN = 100;
 
 const healthy = ({ state }) => state === 'leader' || state === 'follower';
@@ -22,7 +23,7 @@ const signedMs = (ms) => `${ms <= -0.05 ? '−' : '+'}${Math.abs(ms).toFixed(1)}
 
 export const clusterPage = () => [heading('Cluster'), live((limit) => api.get('/v1/status', {}, limit), health, () => 2000), waits(), partitions()];
 
-function health({ shards, shards_available: available, nodes, groups, epoch, advice = [] }) {
+function health({ shards, shards_available: available, nodes, groups, epoch, standby, advice = [] }) {
   const up = nodes.filter((node) => node.up);
   const worst = up.map((node) => node.clock_offset_ms).reduce((a, b) => (Math.abs(b) > Math.abs(a) ? b : a), 0);
   const troubled = groups.filter((group) => groupTone(group) !== 'good').sort((a, b) => Boolean(a.leader) - Boolean(b.leader));
@@ -36,6 +37,7 @@ function health({ shards, shards_available: available, nodes, groups, epoch, adv
       { name: 'Largest clock offset', value: signedMs(worst), note: 'from the agreed time', tone: Math.abs(worst) > NOTABLE_OFFSET_MS && 'warn' },
       { name: 'Stored', value: bytes(up.reduce((sum, node) => sum + node.stored_bytes, 0)), note: 'on the nodes that are up' },
       ...(epoch ? [{ name: 'Epoch', value: epoch, note: 'one for each recovery' }] : []),
+      ...(standby ? [standbyFigure(standby)] : []),
     ]),
     card('Shards', h('div.padded', shardGrid(shards, groups, look, `${available} of ${shards} shards available`)),
       legend([['good', 'Healthy'], ['warn', 'A replica is missing'], ['bad', 'Unavailable']])),
@@ -45,13 +47,17 @@ function health({ shards, shards_available: available, nodes, groups, epoch, adv
   ];
 }
 
+const standbyFigure = ({ ready, lag_s: lagS }) => (ready
+  ? { name: 'Standby', value: `${lagS.toFixed(1)} s`, note: 'behind, and could take over', tone: lagS > NOTABLE_LAG_S ? 'warn' : 'good' }
+  : { name: 'Standby', value: 'Not ready', note: 'it could not take over', tone: 'bad' });
+
 function nodeTable(nodes, scaleMs) {
   const ifUp = (cell) => (node) => (node.up ? cell(node) : '–');
   const offset = ({ clock_offset_ms: ms }) =>
     [h('span.offset', { '--fraction': (ms / scaleMs).toFixed(2), 'data-tone': Math.abs(ms) > NOTABLE_OFFSET_MS ? 'warn' : 'busy' }), signedMs(ms)];
   return table([
     { title: 'Node', cell: ({ name, zone }) => [h('strong', name), zone !== name && h('span.muted', ' ', zone)] },
-    { title: 'State', cell: (node) => [badge(node.fenced ? 'fenced' : node.frozen ? 'frozen' : !node.up ? 'down' : node.disk_full ? 'disk_full' : 'up'), ' ', h('span.muted', node.dead ? 'dead' : node.state !== 'active' && node.state)], style: 'tight' },
+    { title: 'State', cell: (node) => [badge(node.fenced ? 'fenced' : node.frozen ? 'frozen' : !node.up ? 'down' : node.disk_full ? 'disk_full' : 'up'), ' ', h('span.muted', node.dead ? 'dead' : node.state !== 'active' ? node.state : node.standby && 'standby')], style: 'tight' },
     { title: 'Release', cell: ({ release }) => release ?? '–' },
     { title: 'Clock offset', cell: ifUp(offset), style: 'number' },
     { title: 'Shards held', cell: (node) => count(node.shards_held), style: 'number' },

@@ -1,0 +1,235 @@
+// Package standby keeps a copy of the cluster in another region, which no write waits for.
+//
+// The standby's nodes are members that hold no seat (cluster/standby.go). Each mirror pulls its group's committed entries
+// (pull.go) from the group's leader or from a nearer mirror (serve.go), and logs them at once (tape.go). It applies them (apply.go)
+// only up to a cut that most mirrors of every group have logged, which the nodes work out together (tally.go).
+// A takeover or a switch is a recovery, before which the mirrors are brought to its cut (follow.go).
+//
+// It is safe because a mirror takes only committed entries, in order, and says nothing that Raft counts. base/recovery/cut.go
+// says why a cut is a state to go on from. journal/standby.md has the designs that were weighed.
+package standby
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
+	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/route"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
+	"github.com/harbor-mutual/recant/internal/store"
+)
+
+// lookEvery is how soon a task acts on a change that does not wake it.
+const lookEvery = 50 * time.Millisecond
+
+// Config is what a Standby needs.
+type Config struct {
+	Host   *replica.Host
+	Router *route.Router
+	// Dir, in FS, is for the tape. It must go whenever the node's log does.
+	FS        vfs.FS
+	Dir       string
+	FileBytes int64
+	// PendingBytes of entries may wait in memory for a cut, over all groups.
+	PendingBytes int
+	// Fenced returns an error if the node must take no part. Meet tells a node of this one's epoch, in the background.
+	Fenced func() error
+	Meet   func(cluster.NodeID)
+}
+
+// Standby is one node's part, in either region.
+type Standby struct {
+	Config
+	tape    *tape
+	codec   codec
+	source  source
+	hub     hub
+	tallied atomic.Pointer[tallied]
+	// secured is the last cut from which the standby was known to be able to go on.
+	secured atomic.Uint64
+	has     *route.Method[*wire.StandbyHas, *wire.StandbyHas]
+
+	// pulling is held while entries may be added to the lines. stopPulling has its holder let go.
+	pulling     chan struct{}
+	stopPulling atomic.Pointer[context.CancelFunc]
+	following   atomic.Bool
+
+	mu    sync.Mutex
+	lines map[cluster.GroupID]*line
+}
+
+// New reads the tape, if there is one. It must be called before the node runs, and be followed by Close.
+func New(c Config) (*Standby, error) {
+	s := &Standby{Config: c, codec: newCodec(c.Host.Cores), lines: map[cluster.GroupID]*line{}, pulling: make(chan struct{}, 1)}
+	var err error
+	if s.tape, err = openTape(c); err != nil {
+		return nil, err
+	}
+	s.tallied.Store(&tallied{Tally: recovery.Tally{Lacking: unheard}})
+	s.source.heard.Store(&heard{since: time.Now(), replaced: make(chan struct{})})
+	s.has = route.Register(c.Router, "standby.Has", route.Leader, s.source.awaitCut)
+	wire.RegisterStandbyServer(c.Host.Peers.Services(), server{standby: s})
+	c.Host.Mirror = s.applyAll
+	if layout := c.Host.Layout(); layout.IsStandby(c.Host.Self) {
+		s.arrange(layout, layout.MirroredOn(c.Host.Self))
+	}
+	return s, nil
+}
+
+// Close closes the tape.
+func (s *Standby) Close() error { return s.tape.close() }
+
+// Run returns once ctx ends, or the disk fails.
+func (s *Standby) Run(ctx context.Context) error {
+	var knocking sync.WaitGroup
+	defer knocking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	knocking.Go(func() { s.knock(ctx) })
+	for ctx.Err() == nil {
+		layout, newer := s.Host.View.Watch()
+		if !layout.IsStandby(s.Host.Self) {
+			select {
+			case <-newer:
+			case <-ctx.Done():
+			}
+		} else if err := s.pullAll(ctx); err != nil {
+			return err
+		} else {
+			wait.Sleep(ctx, lookEvery)
+		}
+	}
+	return nil
+}
+
+// arrange gives some present groups their lines, and ends all others. It returns the lines.
+//
+// A group that has no data yet comes of its parent's. Its own line begins where the parent's log ends, which may be
+// well before that has been applied. If the parent's log cannot be had, the group needs a copy, and the parent is kept until then.
+func (s *Standby) arrange(layout *cluster.Layout, groups []cluster.GroupID) []*line {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wanted := map[cluster.GroupID]*line{}
+	want := func(g cluster.GroupID, from store.Position) *line {
+		if wanted[g] = s.lines[g]; wanted[g] == nil {
+			wanted[g] = newLine(g, from, s.tape.claim(g))
+		}
+		return wanted[g]
+	}
+	for _, g := range groups {
+		ancestors := layout.Ancestors(g)
+		nearest := slices.IndexFunc(ancestors, func(a cluster.GroupID) bool { return s.applied(a).Index > 0 })
+		if own := s.applied(g); own.Index > 0 || nearest < 0 {
+			want(g, own)
+			continue
+		}
+		parent := want(ancestors[nearest], s.applied(ancestors[nearest]))
+		seal, sealed := parent.seal(s.Host.Replica(parent.group))
+		if parent.needsCopy.Load() || !dividesOnce(layout, parent.group) {
+			want(g, store.Position{})
+		} else if sealed {
+			want(g, seal)
+		}
+	}
+	s.lines = wanted
+	return slices.Collect(maps.Values(wanted))
+}
+
+// dividesOnce reports whether a group's heirs are its children.
+func dividesOnce(layout *cluster.Layout, parent cluster.GroupID) bool {
+	return !slices.ContainsFunc(layout.HeirsOf(parent), func(heir cluster.Range) bool { return layout.Ancestors(heir.Group)[0] != parent })
+}
+
+func (s *Standby) applied(g cluster.GroupID) store.Position {
+	if r := s.Host.Replica(g); r != nil {
+		return r.Store().Applied()
+	}
+	return store.Position{}
+}
+
+func (s *Standby) line(g cluster.GroupID) *line {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lines[g]
+}
+
+func (s *Standby) allLines() (lines []*line) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range slices.Sorted(maps.Keys(s.lines)) {
+		lines = append(lines, s.lines[g])
+	}
+	return lines
+}
+
+// Holdings describes this node's mirrors, for a plan.
+func (s *Standby) Holdings() []recovery.Holding { return s.holdings(true) }
+
+func (s *Standby) holdings(withEnds bool) (holdings []recovery.Holding) {
+	for _, l := range s.allLines() {
+		applied, locks := s.applied(l.group), (*store.LocksAhead)(nil)
+		if r := s.Host.Replica(l.group); withEnds && r != nil {
+			locks, applied = store.NewLocksAhead(r.Store())
+		} else if withEnds {
+			locks, _ = store.NewLocksAhead(nil)
+		}
+		h := l.holding(applied, locks)
+		h.Node, h.Lacks = s.Host.Self, s.lacks(l.group)
+		holdings = append(holdings, h)
+	}
+	return holdings
+}
+
+// lacks goes by the parent for a group that has yet to be made.
+func (s *Standby) lacks(g cluster.GroupID) hlc.Timestamp {
+	for _, g := range append([]cluster.GroupID{g}, s.Host.Layout().Ancestors(g)...) {
+		if r := s.Host.Replica(g); r != nil && r.Store().Applied().Index > 0 {
+			return r.Store().LacksUpTo()
+		}
+	}
+	return hlc.Max
+}
+
+// crew runs one goroutine for each line.
+type crew map[*line]func()
+
+// match starts work for the lines that have none, and waits for the work on all others to end.
+func (c crew) match(ctx context.Context, lines []*line, work func(context.Context, *line)) {
+	for l, stop := range c {
+		if !slices.Contains(lines, l) {
+			stop()
+			delete(c, l)
+		}
+	}
+	for _, l := range lines {
+		if c[l] == nil {
+			ctx, cancel := context.WithCancel(ctx)
+			done := make(chan struct{})
+			c[l] = func() { cancel(); <-done }
+			go func() {
+				defer close(done)
+				work(ctx, l)
+			}()
+		}
+	}
+}
+
+// failure marks an error of the disk as the cause with which some work has ended. It stops the node.
+type failure struct{ error }
+
+func failureIn(ctx context.Context) error {
+	if f, ok := context.Cause(ctx).(failure); ok { //nolint:errorlint // it is never wrapped
+		return f.error
+	}
+	return nil
+}

@@ -27,6 +27,8 @@ const (
 	stepBlock
 	// stepFormat is never in a fragment. See MarkRows.
 	stepFormat
+	// stepCompressed, from format 5, is a fragment's only step, and holds the real ones.
+	stepCompressed
 )
 
 // step is one write in a fragment.
@@ -127,8 +129,9 @@ func (b *blockReader) parseEntry(steps []step, entry []byte, after hlc.Timestamp
 			return nil, 0, err
 		}
 		stamp := hlc.Timestamp(r.Uint64())
-		body := codec.NewReader(r.Take(uint64(r.Uint32())))
-		if r.Failed() {
+		stored := r.Take(uint64(r.Uint32()))
+		body := stepsIn(stored)
+		if r.Failed() || isCompressed(stored) && !cluster.Format(written).Has(format.CompressedFragments) {
 			return nil, 0, errMalformedFragment
 		}
 		if stamp <= after || stamp >= hlc.Max {
@@ -168,7 +171,7 @@ func (b *blockReader) parseEntry(steps []step, entry []byte, after hlc.Timestamp
 	return steps, after, nil
 }
 
-// RowsSetBy returns the values that a log entry gives a row, in order. They alias the entry.
+// RowsSetBy returns the values that a log entry gives a row, in order. They may alias the entry.
 func RowsSetBy(entry []byte, t Table, key string) (values [][]byte, _ error) {
 	steps, _, err := parseEntry(entry, 0)
 	for i := range steps {

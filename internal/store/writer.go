@@ -49,8 +49,9 @@ type Writer struct {
 	Gatekeeper any
 
 	appender
-	packer  fragmentPacker
-	indexer fieldIndexer
+	packer     fragmentPacker
+	compressor fragmentCompressor
+	indexer    fieldIndexer
 }
 
 // fragment is an encoded fragment, and what is needed to read it and to forget it.
@@ -59,7 +60,7 @@ type fragment struct {
 	bytes   []byte
 	changes []pendingChange
 	rows    []rowID
-	spare   *[]byte // from spareBytes, or nil if the log shares bytes
+	spare   *[]byte // from spareBytes, or nil if bytes is never reused
 }
 
 // spareBytes have held the plain form of a fragment that went to the log packed.
@@ -216,22 +217,28 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 	}
 	stamp = w.taken
 	w.writeLags()
-	format := w.Format()
-	finishFragment(w.open.bytes, stamp)
-	w.open.bytes[0] = byte(format)
-	encoded = w.open.bytes
+	active := w.Format()
+	finish := func(fragment []byte) []byte {
+		finishFragment(fragment, stamp)
+		fragment[0] = byte(active)
+		return slices.Clip(bytes.Clone(fragment))
+	}
 	if len(w.pending) == 0 {
 		w.packer.blocks.Follow(w.group.columns[dataColumn])
 	}
-	if packed := w.packer.pack(w.open.bytes); len(packed) < len(encoded) {
-		finishFragment(packed, stamp)
-		encoded, packed[0] = packed, byte(format)
-	}
-	encoded = slices.Clip(bytes.Clone(encoded))
-	f := &fragment{stamp: stamp, bytes: encoded, changes: slices.Clone(w.open.changes)}
-	if len(encoded) < len(w.open.bytes) {
-		f.spare = spareBytes.Get().(*[]byte)
+	f := &fragment{stamp: stamp, changes: slices.Clone(w.open.changes)}
+	if packed := w.packer.pack(w.open.bytes); len(packed) < len(w.open.bytes) {
+		encoded, f.spare = finish(packed), spareBytes.Get().(*[]byte)
+		finishFragment(w.open.bytes, stamp)
+		w.open.bytes[0] = byte(active)
 		f.bytes, w.open.bytes = w.open.bytes, *f.spare
+	} else {
+		f.bytes = finish(w.open.bytes)
+		if encoded = f.bytes; active.Has(format.CompressedFragments) {
+			if compressed := w.compressor.compress(f.bytes); compressed != nil {
+				encoded = finish(compressed)
+			}
+		}
 	}
 	if len(w.newRows) > 0 {
 		f.rows = slices.Collect(maps.Keys(w.newRows))

@@ -41,6 +41,8 @@ const (
 	DerivedChecks Feature = 5
 	// KitsWithoutCopies lets a kit of the live state name a large copy in history, and not hold it.
 	KitsWithoutCopies Feature = 5
+	// CompressedFragments lets a fragment of a few changes be compressed whole.
+	CompressedFragments Feature = 5
 	// CountedCommits has a stored count say when the earliest of its changes committed.
 	CountedCommits Feature = 5
 

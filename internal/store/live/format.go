@@ -2,7 +2,6 @@ package live
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/codec"
@@ -74,35 +73,6 @@ func (x index) blocks() int { return len(x) / indexEntryBytes }
 
 func (x index) first(block int) hlc.Timestamp {
 	return hlc.Timestamp(binary.LittleEndian.Uint64(x[block*indexEntryBytes:]))
-}
-
-// blockAt returns the last block that starts at or below a version, or -1. Each look is a wait for memory. Versions are
-// times, and so are spread about evenly, which puts a few guesses closer than as many halvings.
-func (x index) blockAt(version hlc.Timestamp) int {
-	const guesses, fewBlocks = 4, 8
-	low, high := 0, x.blocks()-1
-	if high < 0 || version < x.first(low) {
-		return -1
-	}
-	if version >= x.first(high) {
-		return high
-	}
-	for step := 0; high-low > 1; step++ { // first(low) <= version < first(high)
-		at, reach := (low+high)/2, 0
-		if step < guesses && high-low > fewBlocks {
-			share := float64(version-x.first(low)) / float64(x.first(high)-x.first(low))
-			at, reach = min(low+1+int(share*float64(high-low-1)), high-1), int(math.Sqrt(float64(high-low)))
-		}
-		// A second look, beyond the guess, usually closes in from the other side too.
-		if x.first(at) <= version {
-			if low = at; reach > 0 && at+reach < high && x.first(at+reach) > version {
-				high = at + reach
-			}
-		} else if high = at; reach > 0 && at-reach > low && x.first(at-reach) <= version {
-			low = at - reach
-		}
-	}
-	return low
 }
 
 func (x index) offset(block int) int64 {

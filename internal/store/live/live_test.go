@@ -2,9 +2,7 @@ package live
 
 import (
 	"bytes"
-	"cmp"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,25 +56,6 @@ func TestAPartIsReadWhileItGrowsAndAfterARestart(t *testing.T) {
 	check(t, err)
 	defer d.Close()
 	readAll()
-}
-
-func TestTheIndexFindsABlockHoweverVersionsAreSpread(t *testing.T) {
-	d := rand.New(rand.NewPCG(1, 2))
-	for range 300 {
-		var x index
-		firsts, widest := make([]hlc.Timestamp, d.IntN(1<<d.IntN(12)+1)), 1+d.IntN(50)
-		for i, version := 0, hlc.Timestamp(1); i < len(firsts); i++ {
-			version += 1 + hlc.Timestamp(d.Uint64N(1<<d.IntN(widest)))
-			firsts[i], x = version, x.with(version, 0)
-		}
-		for _, near := range append(firsts, 1, hlc.Max-1) {
-			for _, version := range []hlc.Timestamp{near - 1, near, near + 1} {
-				if above, _ := slices.BinarySearchFunc(firsts, version, func(first, v hlc.Timestamp) int { return cmp.Or(cmp.Compare(first, v), -1) }); x.blockAt(version) != above-1 {
-					t.Fatalf("version %d is in block %d of %d, not %d", version, above-1, len(firsts), x.blockAt(version))
-				}
-			}
-		}
-	}
 }
 
 func FuzzDecoders(f *testing.F) {

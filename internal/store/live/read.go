@@ -96,7 +96,7 @@ func (r *reading) release() {
 func appendRuns(runs []run, f *file, s *size, versions []hlc.Timestamp) []run {
 	before := len(runs) // those have other versions, even if they are of the same file
 	for i, version := range versions {
-		block := s.index[:s.blocks*indexEntryBytes].blockAt(version)
+		block := sort.Search(s.blocks, func(b int) bool { return s.index.first(b) > version }) - 1
 		if block < 0 {
 			continue
 		}

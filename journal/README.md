@@ -64,6 +64,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [work-by-node](work-by-node.md) | The roofline for cold data on many groups, one turn and one wave for a node's parts, and what is next |
 | [kits-without-copies](kits-without-copies.md) | Writing less for a change, against a second read |
 | [beats-under-strain](beats-under-strain.md) | What beats cost among nine machines, and longer ones while jobs are far behind |
+| [compressed-fragments](compressed-fragments.md) | Compressing a job's small parts in the log |
 | [packed-reads](packed-reads.md) | Sending cold values as they are stored |
 | [history-after-growth](history-after-growth.md) | One copy of a split group's history on each node, and few such nodes |
 | [archived-indexes](archived-indexes.md) | Packing the rows of archived history, and archiving its index of reads |

@@ -7,8 +7,8 @@ import (
 )
 
 // Among many groups a job's part is a few changes, which fill no block and so are not packed. They would be sent twice and logged
-// three times as they are, with the same actor and most of a key in each. So the leader compresses such a fragment's steps as
-// one. journal/compressed-fragments.md has the figures.
+// three times as they are, with the same actor and most of a key in each. So a leader whose store has outgrown its memory,
+// and whose disk is therefore in demand, compresses such a fragment's steps as one. journal/compressed-fragments.md has the figures.
 const (
 	// A person's save is shorter than leastCompressed, and has little to gain.
 	leastCompressed = 768

@@ -13,7 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/column"
 )
 
-// A fragment is the format version, its stamp, the length of its steps, and the steps.
+// A fragment is the format version, its stamp, the length of its steps, and the steps. Those of a log are read through stepsIn.
 const fragmentHeaderBytes = 1 + 8 + 4
 
 // The kinds of step.

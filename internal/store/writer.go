@@ -234,7 +234,7 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 		f.bytes, w.open.bytes = w.open.bytes, *f.spare
 	} else {
 		f.bytes = finish(w.open.bytes)
-		if encoded = f.bytes; active.Has(format.CompressedFragments) {
+		if encoded = f.bytes; active.Has(format.CompressedFragments) && w.group.store.outgrown.Load() {
 			if compressed := w.compressor.compress(f.bytes); compressed != nil {
 				encoded = finish(compressed)
 			}

@@ -18,6 +18,7 @@ import (
 func smallParts(t *testing.T, g *Group, count int) (fragments [][]byte, values [][]byte) {
 	d := newDice(5)
 	s := d.scatter(t, g, 7, 400)
+	check(t, g.store.Checkpoint()) // which finds the store outgrown
 	for range count {
 		s.writer.Begin(1)
 		g.store.values.forget()

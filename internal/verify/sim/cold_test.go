@@ -126,7 +126,10 @@ func TestColdRecordsOfAllSizesStayRightThroughFaults(t *testing.T) {
 						s.t.Fatalf("after %d edits, %s is %.30s", edits[first+n], record.Key, record.Value)
 					}
 					edits[first+n]++
-					patches = append(patches, client.Write{Op: client.OpPatch, Key: record.Key, IfVersion: record.Version, Value: fmt.Appendf(nil, `{"edits":%d}`, edits[first+n])})
+					patches = append(patches, client.Write{
+						Op: client.OpPatch, Key: record.Key, IfVersion: record.Version, Value: fmt.Appendf(nil, `{"edits":%d}`, edits[first+n]),
+						Reason: fmt.Sprintf("%0200d", round), // so that small parts are compressed
+					})
 				}
 				save(patches)
 				time.Sleep(300 * time.Millisecond) // for the kits

@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 
-	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
@@ -12,7 +11,11 @@ import (
 func BearsOn(entry []byte, keys []string, matters func(rollbackRow string) bool) bool {
 	start := 0
 	for _, end := range fragmentEnds(entry) {
-		for body := codec.NewReader(entry[start+fragmentHeaderBytes : end]); body.More(); {
+		body := stepsIn(entry[start+fragmentHeaderBytes : end])
+		if body.Failed() {
+			return true
+		}
+		for body.More() {
 			if s := readStep(&body); body.Failed() || s.bearsOn(keys, matters) {
 				return true
 			}

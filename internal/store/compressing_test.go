@@ -46,6 +46,9 @@ func TestSmallFragmentsAreCompressedOnceTheFormatAllowsAndLeaveTheSameHistory(t 
 		}
 		entry := bytes.Join(fragments, nil)
 		same(t, "the rows", len(must(RowsSetBy(entry, Retries, "row"))(t)), len(fragments))
+		for key, bears := range map[string]bool{"k3": true, "other": false} {
+			same(t, "it bears on "+key, BearsOn(entry, []string{key}, nil), bears)
+		}
 		check(t, g.Apply(g.Applied().Index+1, 1, entry))
 		g.store.values.forget()
 		for k, want := range values {

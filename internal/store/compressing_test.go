@@ -43,6 +43,7 @@ func TestSmallFragmentsAreCompressedOnceTheFormatAllowsAndLeaveTheSameHistory(t 
 		fragments, values := smallParts(t, g, 20)
 		for _, fragment := range fragments {
 			same(t, "it is compressed", isCompressed(fragment[fragmentHeaderBytes:]), format == 5)
+			same(t, "its first version is below its stamp", FirstVersion(fragment) < StampOf(fragment), true)
 		}
 		entry := bytes.Join(fragments, nil)
 		same(t, "the rows", len(must(RowsSetBy(entry, Retries, "row"))(t)), len(fragments))

@@ -197,7 +197,7 @@ func Fragments(entry []byte) iter.Seq2[hlc.Timestamp, []byte] {
 
 // FirstVersion returns that of a fragment's first change, or its stamp if it has none.
 func FirstVersion(fragment []byte) hlc.Timestamp {
-	for body := codec.NewReader(fragment[fragmentHeaderBytes:]); body.More(); {
+	for body := stepsIn(fragment[fragmentHeaderBytes:]); body.More(); {
 		if s := readStep(&body); s.kind == stepChange {
 			return s.version
 		}

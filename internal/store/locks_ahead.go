@@ -2,7 +2,6 @@ package store
 
 import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
@@ -21,7 +20,7 @@ func NewLocksAhead(g *Group) (*LocksAhead, Position) {
 
 // Pass takes the next fragment. It leaves one that is malformed for Apply to refuse.
 func (a *LocksAhead) Pass(fragment []byte) {
-	for body := codec.NewReader(fragment[fragmentHeaderBytes:]); body.More(); {
+	for body := stepsIn(fragment[fragmentHeaderBytes:]); body.More(); {
 		if s := readStep(&body); s.kind == stepSetRow && s.table == Locks {
 			if l, err := locks.Parse(s.key, s.value); err == nil {
 				a.held.Put(l)

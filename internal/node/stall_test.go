@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/node"
@@ -144,14 +142,6 @@ func (plainFile) Fd() uintptr { return vfs.InvalidFd }
 
 func TestAGetLeavesAReadThatHangs(t *testing.T) {
 	slow.Test(t)
-	var broken error
-	for try := 0; try < 5 && broken == nil; try++ { // on a busy machine n1 may lose its groups before the call arrives
-		t.Run("", func(t *testing.T) { broken = getAsTheDiskHangs(t) })
-	}
-	knownbug.Shows(t, "get-waits-for-hung-disk", broken)
-}
-
-func getAsTheDiskHangs(t *testing.T) error {
 	segments, label := new(gate), new(gate)
 	c := nodetest.StartWith(t, 3, node.Init, func(o *node.Options) {
 		if strings.HasSuffix(o.Dir, "n1") {
@@ -171,7 +161,15 @@ func getAsTheDiskHangs(t *testing.T) error {
 	defer segments.Unlock()
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.Token)
 	first, before, stalled := make(chan error, 1), segments.reads.Load(), recantpb.NewRecantClient(c.Conn(t, 0))
-	go func() { _, err := stalled.Get(ctx, get); first <- err }()
+	go func() {
+		reply, err := stalled.Get(ctx, get)
+		for _, record := range reply.GetRecords() {
+			if record.Error != nil {
+				err = record.Error
+			}
+		}
+		first <- err
+	}()
 	eventually(t, "the call to read the disk", func() bool { return segments.reads.Load() > before })
 	label.Lock()
 	defer label.Unlock()
@@ -180,8 +178,8 @@ func getAsTheDiskHangs(t *testing.T) error {
 	succeed(t, err)
 	select {
 	case err := <-first:
-		return err
-	case <-time.After(2 * time.Second):
-		return errors.New("the new leaders answer, and the first call still waits")
+		succeed(t, err)
+	case <-time.After(30 * time.Second):
+		t.Error("the new leaders answer, and the first call still waits")
 	}
 }

@@ -1,9 +1,11 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -59,7 +61,14 @@ func (s *Records) startReads(ctx context.Context, parts []readPart) {
 			wave.ToRead(read.batch)
 			asked[i].Rest = readRest{Run: func() (*recantpb.GetResponse, error) { return read.finish(ctx, store.PrefetchBatch) }}
 		}
-		wave.ReadFirst()
+		if wave.Empty() {
+			return
+		}
+		if err := s.readWave(wave, false, replicasOf(parts)...); err != nil {
+			for _, p := range asked {
+				p.Rest = route.Failed[*recantpb.GetResponse](err)
+			}
+		}
 		return
 	}
 
@@ -75,7 +84,7 @@ func (s *Records) startReads(ctx context.Context, parts []readPart) {
 		}
 	}
 	toRead := func(wave *store.Wave, i int) { wave.ToRead(reads[i].batch) }
-	done, err := s.shareTurns(inLaneOf(ctx, parts[0].Req), ready, toRead, func(ctx context.Context, i int) {
+	done, err := s.shareTurns(inLaneOf(ctx, parts[0].Req), replicasOf(parts), ready, toRead, func(ctx context.Context, i int) {
 		asked[i].Rest = route.Done(reads[i].finish(ctx, store.PrefetchBatch))
 	})
 	for _, p := range asked[done:ready] {
@@ -96,7 +105,7 @@ func (s *Records) startWrites(ctx context.Context, parts []writePart) {
 		batches[i] = p.Replica.Store().Batch(keysOf(p.Req))
 	}
 	toWrite := func(wave *store.Wave, i int) { wave.ToWrite(batches[i]) }
-	done, err := s.shareTurns(inLaneOfWrites(ctx, parts[0].Req), len(parts), toWrite, func(ctx context.Context, i int) {
+	done, err := s.shareTurns(inLaneOfWrites(ctx, parts[0].Req), replicasOf(parts), len(parts), toWrite, func(ctx context.Context, i int) {
 		p := &parts[i]
 		p.Rest = s.propose(ctx, p.Replica, p.Req, batches[i], bulkPriority(p.Req), func() {})
 	})
@@ -106,9 +115,12 @@ func (s *Records) startWrites(ctx context.Context, parts []writePart) {
 }
 
 // shareTurns reads what some parts want from the disk, and then works on each, in as few turns as it can. It returns how
-// many it has done, which is all unless a turn was refused.
-func (s *Records) shareTurns(ctx context.Context, parts int, want func(*store.Wave, int), work func(context.Context, int)) (done int, err error) {
+// many it has done, which is all unless a turn was refused or the disk hangs.
+func (s *Records) shareTurns(
+	ctx context.Context, replicas []*replica.Replica, parts int, want func(*store.Wave, int), work func(context.Context, int),
+) (done int, err error) {
 	for done < parts && err == nil {
+		var stalled error
 		err = s.budget.Together(ctx, func(ctx context.Context) {
 			var wave store.Wave
 			want(&wave, done)
@@ -116,7 +128,9 @@ func (s *Records) shareTurns(ctx context.Context, parts int, want func(*store.Wa
 				want(&wave, i)
 			}
 			if !wave.Empty() {
-				s.budget.Aside(wave.Read)
+				if stalled = s.readWave(wave, true, replicas...); stalled != nil {
+					return
+				}
 			}
 			for began := time.Now(); done < parts; {
 				work(ctx, done)
@@ -125,6 +139,15 @@ func (s *Records) shareTurns(ctx context.Context, parts int, want func(*store.Wa
 				}
 			}
 		})
+		err = cmp.Or(err, stalled)
 	}
 	return done, err
+}
+
+func replicasOf[Req, Resp any](parts []route.Part[Req, Resp]) []*replica.Replica {
+	replicas := make([]*replica.Replica, len(parts))
+	for i := range parts {
+		replicas[i] = parts[i].Replica
+	}
+	return replicas
 }

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
@@ -44,6 +45,8 @@ type Control struct {
 
 	// CheckJoinToken says whether the token with an ID has been revoked. Set it before the node runs.
 	CheckJoinToken func(ctx context.Context, id string) error
+	// BatchesWaited is for how long some batch has waited for its turn on this node. A simulation may replace it.
+	BatchesWaited func() time.Duration
 
 	pulse *route.Method[*wire.Pulse, *wire.LayoutVersion]
 	amend *route.Method[*wire.Amendment, *wire.LayoutChanges]
@@ -52,6 +55,7 @@ type Control struct {
 // New offers the control group's methods to peers. It must be called before the node runs.
 func New(rt *route.Router, host *replica.Host, identity *cluster.Identity, recs *records.Records) *Control {
 	c := &Control{router: rt, host: host, identity: identity, records: recs, partitions: partition.New(rt)}
+	c.BatchesWaited = func() time.Duration { return host.Budget.Waits().All }
 	c.pulse = route.Register(rt, "control.Pulse", route.Leader, c.takePulse)
 	c.amend = route.Register(rt, "control.Amend", route.Leader|route.Writes, c.takeAmendment)
 	wire.RegisterLayoutsServer(host.Peers.Services(), layoutServer{view: host.View})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -55,7 +56,7 @@ func (c *Control) Run(ctx context.Context) {
 }
 
 func (c *Control) sendPulses(ctx context.Context, disk *diskGauge) {
-	meters := map[*replica.Replica]*meter{}
+	meters, began, work := map[*replica.Replica]*meter{}, time.Now(), uint64(0)
 	for ctx.Err() == nil {
 		layout, newer := c.host.View.Watch()
 		if c.host.DiskHangs() { // so it counts as down, and in time as dead
@@ -64,6 +65,12 @@ func (c *Control) sendPulses(ctx context.Context, disk *diskGauge) {
 		}
 		pulse := c.newPulse(layout, meters)
 		pulse.Disk = disk.last.Load()
+		for _, m := range meters {
+			work += m.latest
+		}
+		if layout.Has(format.Relief) {
+			pulse.Effort = &wire.Effort{RunNs: int64(time.Since(began)), WaitedNs: int64(c.BatchesWaited()), Work: work}
+		}
 		if _, err := c.pulse.Call(ctx, cluster.ControlGroup, pulse); err != nil {
 			// The control group may have moved, or this node be removed, while it was away.
 			others := slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == c.host.Self })
@@ -145,7 +152,11 @@ func (c *Control) newPulse(layout *cluster.Layout, meters map[*replica.Replica]*
 }
 
 // meter follows a group's work while this node leads it. Followers do not see the reads.
-type meter struct{ readings []reading }
+type meter struct {
+	readings []reading
+	// latest is the work between the last two.
+	latest uint64
+}
 
 type reading struct {
 	at   time.Time
@@ -156,6 +167,9 @@ type reading struct {
 // long it returns NaN, as a rate over another span would make an even load look uneven.
 func (m *meter) load(work uint64) float64 {
 	now := time.Now()
+	if n := len(m.readings); n > 0 {
+		m.latest = work - m.readings[n-1].work
+	}
 	m.readings = append(m.readings, reading{now, work})
 	for len(m.readings) > 1 && now.Sub(m.readings[1].at) >= loadMemory {
 		m.readings = m.readings[1:]

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -86,6 +87,7 @@ func (c *Control) downAfter(layout *cluster.Layout) time.Duration {
 func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 	var planned *cluster.Layout // with last, it gave no change
 	var last plan.Facts
+	var speeds speedGauge
 	var dividing time.Time  // when a group last was
 	var watched []time.Time // by node: since when its pulses would have been heard here
 	for woke := time.Now(); wait.Sleep(ctx, max(stepEvery, pulseEvery(c.host.Layout())/4)); woke = time.Now() {
@@ -101,6 +103,9 @@ func (c *Control) steer(ctx context.Context, r *replica.Replica) {
 			dividing = time.Now()
 		}
 		facts.SplitPace = c.splitPace(layout, time.Since(dividing))
+		if facts.Speeds = speeds.next(layout, &c.heard); facts.Speeds != nil && !maps.Equal(facts.Speeds, layout.Relief.Speeds) {
+			c.host.Log.Info("leaders will follow the nodes' speeds", "percent", facts.Speeds.Named(layout))
+		}
 		if layout == planned && reflect.DeepEqual(facts, last) {
 			continue
 		}

@@ -268,6 +268,9 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		n.Log.Error("some operations may be missing from history, as this file cannot be read", "file", owedFile, "error", err)
 	}
 	n.control.CheckJoinToken = n.service.CheckJoinToken
+	if n.BatchesWaited != nil {
+		n.control.BatchesWaited = n.BatchesWaited
+	}
 	return nil
 }
 

@@ -73,6 +73,8 @@ type Options struct {
 	CPUTime func() time.Duration
 	// NewBudget makes the scheduler.
 	NewBudget func(cores int) *budget.Budget
+	// BatchesWaited, unless it is nil, replaces the scheduler's count in what the node says of its speed.
+	BatchesWaited func() time.Duration
 	// Crash ends the node at once, with no handover, when it is closed.
 	Crash        <-chan struct{}
 	Store        store.Options

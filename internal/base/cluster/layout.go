@@ -109,7 +109,7 @@ type Layout struct {
 	Moves map[GroupID]Move `json:"moves,omitempty"`
 	// Mirrors has, for each present group, the standby's nodes that copy it. It is replaced and never changed.
 	Mirrors map[GroupID][]NodeID `json:"mirrors,omitempty"`
-	// Relief is empty unless some node is away.
+	// Relief is empty unless some node is away or slow.
 	Relief Relief `json:"relief,omitzero"`
 	// Recoveries and Gaps are only ever appended to. A gap may be found long after its recovery.
 	Recoveries []Recovery `json:"recoveries,omitempty"`

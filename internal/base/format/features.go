@@ -62,7 +62,7 @@ const (
 
 	// The layout and settings.
 
-	// Relief is the layout's choice of leaders while nodes are away.
+	// Relief is the layout's choice of leaders while nodes are away or slow, and what pulses say of a node's speed.
 	Relief Feature = 5
 
 	// Access.

@@ -4,7 +4,7 @@
 // In order, it replaces replicas on dead nodes, empties draining ones, relieves disks that are filling, separates replicas
 // that share a machine or a zone, evens out replicas, gathers heirs that share history, and evens out leaders. Each step of the last five strictly
 // improves a score, so under steady facts the plans come to an end. A cluster that has outgrown its groups then splits them.
-// While nodes are away, it also spreads the groups that they led (relief.go).
+// While nodes are away or slow, it also has others lead their groups (relief.go).
 package plan
 
 import (
@@ -37,6 +37,8 @@ type Facts struct {
 	Leaders map[cluster.GroupID]cluster.NodeID
 	// Weights has the groups that count as more than one, for their load.
 	Weights map[cluster.GroupID]int
+	// Speeds, unless it is nil, replaces the layout's.
+	Speeds cluster.Speeds
 	// Sound has the groups whose leaders know of nothing against a split.
 	Sound map[cluster.GroupID]bool
 	// Mirrored has, for each group, the standby's nodes that have all its history and follow it closely.

@@ -11,10 +11,13 @@ import (
 
 // Elections give a lost node's groups to its few neighbours, and often all to one. A job's batch waits for the slowest
 // node, so the busiest sets the cluster's pace. It therefore passes a group on to a replica with fewer, which may pass
-// one of its own on in turn. No data moves. See journal/even-leaders.md.
+// one of its own on in turn. A node that is slow (speeds.go) counts as busier. No data moves. See journal/even-leaders.md.
 
 // longestChain is the most handovers that are spent on taking one group off the busiest node.
 const longestChain = 3
+
+// leastGain is the part of the busiest node's burden that is worth a handover.
+const leastGain = 0.02
 
 // relieveLeaders keeps the handovers few. It starts from what the elections gave, makes only steps that lower the
 // busiest node, waits while more nodes may be going, and undoes its steps only when a node that was away leads again.
@@ -23,10 +26,14 @@ func (p *planner) relieveLeaders() {
 		return
 	}
 	away := slices.DeleteFunc(slices.Clone(p.usable), func(id cluster.NodeID) bool { return !p.facts.Nodes[id-1].Away })
-	if len(away) == 0 && len(p.Relief.For) == 0 {
+	r := &relief{planner: p, leaders: map[cluster.GroupID]cluster.NodeID{}, speeds: p.Relief.Speeds}
+	if p.facts.Speeds != nil {
+		r.speeds = p.facts.Speeds
+	}
+	if len(away)+len(p.Relief.For)+len(r.speeds) == 0 {
+		p.Relief = cluster.Relief{}
 		return
 	}
-	r := &relief{planner: p, leaders: map[cluster.GroupID]cluster.NodeID{}}
 	missed := slices.DeleteFunc(slices.Clone(p.Relief.For), p.needsNoRelief)
 	r.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(away, missed))))
 	if len(missed) == len(p.Relief.For) {
@@ -34,13 +41,13 @@ func (p *planner) relieveLeaders() {
 		maps.DeleteFunc(r.leaders, func(g cluster.GroupID, id cluster.NodeID) bool { return !r.mayPass(g) || !r.mayTake(g, id) })
 	}
 	going := slices.ContainsFunc(p.usable, func(id cluster.NodeID) bool { return p.facts.Nodes[id-1].Late && !p.facts.Nodes[id-1].Away })
-	if len(away) > 0 && !going {
+	if (len(away) > 0 || len(missed) == 0) && !going {
 		for r.tally(); r.lowerBusiest(); {
 			continue
 		}
 	}
-	if p.Relief = (cluster.Relief{}); len(r.leaders)+len(missed) > 0 {
-		p.Relief = cluster.Relief{For: r.absent, Leaders: r.leaders}
+	if p.Relief = (cluster.Relief{}); len(r.leaders)+len(missed)+len(r.speeds) > 0 {
+		p.Relief = cluster.Relief{For: r.absent, Leaders: r.leaders, Speeds: r.speeds}
 	}
 }
 
@@ -65,9 +72,21 @@ type relief struct {
 	*planner
 	absent  []cluster.NodeID
 	leaders map[cluster.GroupID]cluster.NodeID
+	speeds  cluster.Speeds
 	// groups has those that each node would lead, the inherited ones first, and load their weight.
 	groups map[cluster.NodeID][]cluster.GroupID
 	load   map[cluster.NodeID]int
+	// following is what a node does besides leading, as a weight.
+	following float64
+}
+
+// burden is how busy a node would be with more weight to lead.
+func (r *relief) burden(id cluster.NodeID, more int) float64 {
+	return r.burdenAt(r.speeds.Of(id), r.load[id]+more)
+}
+
+func (r *relief) burdenAt(speed, load int) float64 {
+	return (float64(load) + r.following) / float64(speed)
 }
 
 func (r *relief) inherited(g cluster.GroupID) bool { return slices.Contains(r.absent, r.Wanted(g)[0]) }
@@ -83,8 +102,9 @@ func (r *relief) mayTake(g cluster.GroupID, id cluster.NodeID) bool {
 }
 
 func (r *relief) tally() {
-	r.groups, r.load = map[cluster.NodeID][]cluster.GroupID{}, map[cluster.NodeID]int{}
+	r.groups, r.load, r.following = map[cluster.NodeID][]cluster.GroupID{}, map[cluster.NodeID]int{}, 0
 	for _, g := range r.AllGroups() {
+		r.following += followingPart * float64(r.weight(g)) / float64(max(len(r.usable), 1))
 		elected := r.Wanted(g)[0]
 		if r.inherited(g) {
 			elected = r.facts.Leaders[g]
@@ -111,17 +131,19 @@ type handover struct {
 	from, to cluster.NodeID
 }
 
-// lowerBusiest takes a group from each of the busiest nodes that lead more than their own. If one of them
+// lowerBusiest takes a group from each of the busiest nodes that are busier than usual. If one of them
 // cannot be relieved it changes nothing, since the pace would be the same.
 func (r *relief) lowerBusiest() bool {
-	burdened := slices.DeleteFunc(slices.Clone(r.usable), func(id cluster.NodeID) bool { return r.load[id] <= r.tallies[id].led })
+	burdened := slices.DeleteFunc(slices.Clone(r.usable), func(id cluster.NodeID) bool {
+		return r.load[id] == 0 || r.burden(id, 0) <= r.burdenAt(cluster.UsualSpeed, r.tallies[id].led)
+	})
 	if len(burdened) == 0 {
 		return false
 	}
-	most := r.load[slices.MaxFunc(burdened, func(a, b cluster.NodeID) int { return r.load[a] - r.load[b] })]
+	most := r.burden(slices.MaxFunc(burdened, func(a, b cluster.NodeID) int { return cmp.Compare(r.burden(a, 0), r.burden(b, 0)) }), 0)
 	before := maps.Clone(r.leaders)
 	for _, id := range burdened {
-		if r.load[id] < most {
+		if r.burden(id, 0) < most {
 			continue
 		}
 		chain := r.chainFrom(id)
@@ -145,7 +167,7 @@ func (r *relief) pass(h handover) {
 	}
 }
 
-// chainFrom returns a shortest chain that leaves its last node with less than its first had. Its groups weigh the same, so those between gain nothing.
+// chainFrom returns a shortest chain that leaves its last node less busy than its first was. Its groups weigh the same, so those between gain nothing.
 func (r *relief) chainFrom(first cluster.NodeID) []handover {
 	type place struct {
 		node   cluster.NodeID
@@ -169,7 +191,7 @@ func (r *relief) chainFrom(first cluster.NodeID) []handover {
 				}
 				seen[place{to, weight}] = true
 				longer := append(slices.Clip(chain), handover{g, from, to})
-				if r.load[to]+weight < r.load[first] && (best == nil || r.load[to] < r.load[best[len(chain)].to]) {
+				if r.burden(to, weight) < (1-leastGain)*r.burden(first, 0) && (best == nil || r.burden(to, 0) < r.burden(best[len(chain)].to, 0)) {
 					best = longer
 				}
 				if len(longer) < longestChain {

@@ -132,7 +132,9 @@ type Pulse struct {
 	// Since format 3.
 	Disk *Disk `protobuf:"bytes,16,opt,name=disk,proto3" json:"disk,omitempty"`
 	// From a node of the standby: the groups of which it has all history, and which it follows closely.
-	Mirrored      []uint32 `protobuf:"varint,70,rep,packed,name=mirrored,proto3" json:"mirrored,omitempty"`
+	Mirrored []uint32 `protobuf:"varint,70,rep,packed,name=mirrored,proto3" json:"mirrored,omitempty"`
+	// Since format 5.
+	Effort        *Effort `protobuf:"bytes,17,opt,name=effort,proto3" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,76 @@ func (x *Pulse) GetMirrored() []uint32 {
 	return nil
 }
 
+func (x *Pulse) GetEffort() *Effort {
+	if x != nil {
+		return x.Effort
+	}
+	return nil
+}
+
+// Effort counts from when the node started.
+type Effort struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunNs int64                  `protobuf:"varint,1,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
+	// The part of that in which some job's batch waited for its turn.
+	WaitedNs int64 `protobuf:"varint,2,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	// What its groups did while it led them, in the unit of their load.
+	Work          uint64 `protobuf:"varint,3,opt,name=work,proto3" json:"work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effort) Reset() {
+	*x = Effort{}
+	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effort) ProtoMessage() {}
+
+func (x *Effort) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effort.ProtoReflect.Descriptor instead.
+func (*Effort) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Effort) GetRunNs() int64 {
+	if x != nil {
+		return x.RunNs
+	}
+	return 0
+}
+
+func (x *Effort) GetWaitedNs() int64 {
+	if x != nil {
+		return x.WaitedNs
+	}
+	return 0
+}
+
+func (x *Effort) GetWork() uint64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
 // Disk is a plan.Disk.
 type Disk struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -259,7 +331,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +343,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[3]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +356,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Disk) GetVolume() uint64 {
@@ -341,7 +413,7 @@ type ReplicaSize struct {
 
 func (x *ReplicaSize) Reset() {
 	*x = ReplicaSize{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +425,7 @@ func (x *ReplicaSize) String() string {
 func (*ReplicaSize) ProtoMessage() {}
 
 func (x *ReplicaSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[4]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +438,7 @@ func (x *ReplicaSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSize.ProtoReflect.Descriptor instead.
 func (*ReplicaSize) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaSize) GetGroup() uint32 {
@@ -407,7 +479,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +491,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[5]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +504,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedGroup) GetGroup() uint32 {
@@ -494,7 +566,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +578,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[6]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +591,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Amendment) GetHave() uint64 {
@@ -661,7 +733,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +745,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[7]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +758,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetReplaceAfterNs() int64 {
@@ -735,7 +807,7 @@ type Finalization struct {
 
 func (x *Finalization) Reset() {
 	*x = Finalization{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[8]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +819,7 @@ func (x *Finalization) String() string {
 func (*Finalization) ProtoMessage() {}
 
 func (x *Finalization) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[8]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +832,7 @@ func (x *Finalization) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalization.ProtoReflect.Descriptor instead.
 func (*Finalization) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Finalization) GetFormat() uint32 {
@@ -787,7 +859,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[9]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +871,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[9]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +884,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeState) GetName() string {
@@ -842,7 +914,7 @@ type PartitionStep struct {
 
 func (x *PartitionStep) Reset() {
 	*x = PartitionStep{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[10]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +926,7 @@ func (x *PartitionStep) String() string {
 func (*PartitionStep) ProtoMessage() {}
 
 func (x *PartitionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[10]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +939,7 @@ func (x *PartitionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStep.ProtoReflect.Descriptor instead.
 func (*PartitionStep) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionStep) GetAt() uint64 {
@@ -906,7 +978,7 @@ type MovedOutcomes struct {
 
 func (x *MovedOutcomes) Reset() {
 	*x = MovedOutcomes{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +990,7 @@ func (x *MovedOutcomes) String() string {
 func (*MovedOutcomes) ProtoMessage() {}
 
 func (x *MovedOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1003,7 @@ func (x *MovedOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedOutcomes.ProtoReflect.Descriptor instead.
 func (*MovedOutcomes) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MovedOutcomes) GetPrefixes() []string {
@@ -978,7 +1050,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_internal_replication_wire_control_proto_msgTypes[12]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1062,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_control_proto_msgTypes[12]
+	mi := &file_internal_replication_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1075,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionState) GetPartitions() []string {
@@ -1042,7 +1114,7 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\rLayoutVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"#\n" +
 	"\rLayoutChanges\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\"\xdf\x02\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\"\x8c\x03\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\x12'\n" +
@@ -1056,7 +1128,12 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\vspare_bytes\x18\x0f \x01(\x04R\n" +
 	"spareBytes\x12%\n" +
 	"\x04disk\x18\x10 \x01(\v2\x11.recant.wire.DiskR\x04disk\x12\x1a\n" +
-	"\bmirrored\x18F \x03(\rR\bmirrored\"\xea\x01\n" +
+	"\bmirrored\x18F \x03(\rR\bmirrored\x12+\n" +
+	"\x06effort\x18\x11 \x01(\v2\x13.recant.wire.EffortR\x06effort\"P\n" +
+	"\x06Effort\x12\x15\n" +
+	"\x06run_ns\x18\x01 \x01(\x03R\x05runNs\x12\x1b\n" +
+	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x12\n" +
+	"\x04work\x18\x03 \x01(\x04R\x04work\"\xea\x01\n" +
 	"\x04Disk\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
 	"\n" +
@@ -1133,40 +1210,42 @@ func file_internal_replication_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_control_proto_rawDescData
 }
 
-var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_replication_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_replication_wire_control_proto_goTypes = []any{
 	(*LayoutVersion)(nil),  // 0: recant.wire.LayoutVersion
 	(*LayoutChanges)(nil),  // 1: recant.wire.LayoutChanges
 	(*Pulse)(nil),          // 2: recant.wire.Pulse
-	(*Disk)(nil),           // 3: recant.wire.Disk
-	(*ReplicaSize)(nil),    // 4: recant.wire.ReplicaSize
-	(*LedGroup)(nil),       // 5: recant.wire.LedGroup
-	(*Amendment)(nil),      // 6: recant.wire.Amendment
-	(*Settings)(nil),       // 7: recant.wire.Settings
-	(*Finalization)(nil),   // 8: recant.wire.Finalization
-	(*NodeState)(nil),      // 9: recant.wire.NodeState
-	(*PartitionStep)(nil),  // 10: recant.wire.PartitionStep
-	(*MovedOutcomes)(nil),  // 11: recant.wire.MovedOutcomes
-	(*PartitionState)(nil), // 12: recant.wire.PartitionState
-	(*Membership)(nil),     // 13: recant.wire.Membership
-	(*recantpb.Error)(nil), // 14: recant.v1.Error
+	(*Effort)(nil),         // 3: recant.wire.Effort
+	(*Disk)(nil),           // 4: recant.wire.Disk
+	(*ReplicaSize)(nil),    // 5: recant.wire.ReplicaSize
+	(*LedGroup)(nil),       // 6: recant.wire.LedGroup
+	(*Amendment)(nil),      // 7: recant.wire.Amendment
+	(*Settings)(nil),       // 8: recant.wire.Settings
+	(*Finalization)(nil),   // 9: recant.wire.Finalization
+	(*NodeState)(nil),      // 10: recant.wire.NodeState
+	(*PartitionStep)(nil),  // 11: recant.wire.PartitionStep
+	(*MovedOutcomes)(nil),  // 12: recant.wire.MovedOutcomes
+	(*PartitionState)(nil), // 13: recant.wire.PartitionState
+	(*Membership)(nil),     // 14: recant.wire.Membership
+	(*recantpb.Error)(nil), // 15: recant.v1.Error
 }
 var file_internal_replication_wire_control_proto_depIdxs = []int32{
-	5,  // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
-	3,  // 1: recant.wire.Pulse.disk:type_name -> recant.wire.Disk
-	4,  // 2: recant.wire.Disk.replicas:type_name -> recant.wire.ReplicaSize
-	13, // 3: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
-	9,  // 4: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
-	7,  // 5: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
-	8,  // 6: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
-	14, // 7: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
-	0,  // 8: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
-	1,  // 9: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 0: recant.wire.Pulse.led:type_name -> recant.wire.LedGroup
+	4,  // 1: recant.wire.Pulse.disk:type_name -> recant.wire.Disk
+	3,  // 2: recant.wire.Pulse.effort:type_name -> recant.wire.Effort
+	5,  // 3: recant.wire.Disk.replicas:type_name -> recant.wire.ReplicaSize
+	14, // 4: recant.wire.LedGroup.members:type_name -> recant.wire.Membership
+	10, // 5: recant.wire.Amendment.set_state:type_name -> recant.wire.NodeState
+	8,  // 6: recant.wire.Amendment.settings:type_name -> recant.wire.Settings
+	9,  // 7: recant.wire.Amendment.finalize:type_name -> recant.wire.Finalization
+	15, // 8: recant.wire.Amendment.refusal:type_name -> recant.v1.Error
+	0,  // 9: recant.wire.Layouts.Since:input_type -> recant.wire.LayoutVersion
+	1,  // 10: recant.wire.Layouts.Since:output_type -> recant.wire.LayoutChanges
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_control_proto_init() }
@@ -1175,7 +1254,7 @@ func file_internal_replication_wire_control_proto_init() {
 		return
 	}
 	file_internal_replication_wire_log_proto_init()
-	file_internal_replication_wire_control_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_replication_wire_control_proto_msgTypes[7].OneofWrappers = []any{
 		(*Amendment_Join)(nil),
 		(*Amendment_SetState)(nil),
 		(*Amendment_Settings)(nil),
@@ -1189,7 +1268,7 @@ func file_internal_replication_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_control_proto_rawDesc), len(file_internal_replication_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,11 +33,13 @@ const exitPatience = 15 * time.Second
 
 // machine runs one node, one process after another.
 type machine struct {
-	world   *world
-	name    string
-	host    simnet.Host
-	disk    *simdisk.Disk
-	skew    atomic.Int64
+	world *world
+	name  string
+	host  simnet.Host
+	disk  *simdisk.Disk
+	skew  atomic.Int64
+	// waited is what its node takes for the time in which batches have waited. Simulated work takes none.
+	waited  atomic.Int64
 	process atomic.Pointer[process]
 	budget  atomic.Pointer[budget.Budget]
 	// joinsStandby is for a machine that has yet to join.
@@ -93,6 +95,7 @@ func (m *machine) launch(excused bool) {
 	} else if w.idleCores {
 		options.CPUTime = func() time.Duration { return time.Since(w.began) / 100 }
 	}
+	options.BatchesWaited = func() time.Duration { return time.Duration(m.waited.Load()) }
 	options.OpenShelf = func(string) (shelf.Shelf, error) { return m.vault.Load(), nil }
 	options.FS, options.MarkFS = m.disk.Mount()
 	m.process.Store(p)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
 // groupsLed returns how many each of some machines leads.
@@ -57,5 +59,36 @@ func TestALostNodesLeadersAreSpreadOverAllTheOthersAndGivenBack(t *testing.T) {
 		if loss, back := spread-before, elections()-spread; loss > 8 || back > 8 {
 			t.Errorf("the loss took %d elections, and the return %d", loss, back)
 		}
+	})
+}
+
+func TestASlowNodeLeadsFewerGroupsUntilItIsQuickAgain(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 3, 12), func(s *scenario) {
+		s.awaitEvenLeaders(s.machines, 4)
+		m, stop := s.machines[1], s.writeThroughout(s.machines[0])
+		// Batches always wait at it while it leads over two groups, and else as often as at the others.
+		work := func(length time.Duration) {
+			const step = 500 * time.Millisecond
+			for range length / step {
+				for _, other := range s.machines {
+					other.waited.Add(int64(step * 2 / 5))
+				}
+				if m.leads() > 2 {
+					m.waited.Add(int64(step * 3 / 5))
+				}
+				time.Sleep(step)
+			}
+		}
+		if work(12 * time.Second); m.leads() > 2 {
+			t.Fatalf("it still leads %d groups", m.leads())
+		}
+		before := s.elections()
+		if work(10 * time.Second); s.elections() > before {
+			t.Errorf("there were %d more elections", s.elections()-before)
+		}
+		stop()
+		time.Sleep(2 * time.Minute)
+		s.awaitEvenLeaders(s.machines, 4)
 	})
 }

@@ -35,6 +35,10 @@ import (
 // keptShare of the space that is free without it, above the reserve, may hold log for peers.
 const keptShare = 4
 
+// The source of a log is doing the lost node's work too. So it sends the log gently, in messages of about followBytes, each of which
+// waits for a turn. Encoding and sending come after the turn, and would otherwise keep people waiting for milliseconds at a time.
+const followBytes = 128 << 10
+
 // noteWantedLog has a leader publish which entries some member lacks. Its heartbeats tell the
 // followers, who keep them too, as one of them may lead by the time that the member asks.
 func (r *Replica) noteWantedLog() {
@@ -94,7 +98,7 @@ func (r *Replica) followLog(ctx context.Context, source cluster.NodeID) error {
 		return errNeedsCopy
 	}
 	req := &wire.FollowRequest{Group: uint32(r.id), Applied: &wire.EntryID{Term: from.Term, Index: from.Index}, Stamp: uint64(from.Stamp), Chain: chain[:]}
-	err = h.Peers.Call(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err = h.Peers.CallGently(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
 		receive, end, err := openImpatiently(ctx, r, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Entries], error) {
 			return wire.NewLogsClient(conn).Follow(ctx, req)
 		})
@@ -129,7 +133,9 @@ func (r *Replica) applyFollowed(batch *wire.Entries, room *fetchRoom) error {
 	if err := room.take(batch.SizeVT()); err != nil {
 		return err
 	}
+	breather := r.host.Budget.Breather()
 	for _, e := range batch.Entries {
+		breather.Step()
 		if last := r.store.Applied().Index; e.Index != last+1 {
 			return fmt.Errorf("the source sent entry %d after %d", e.Index, last)
 		}
@@ -194,7 +200,7 @@ type logCursor struct {
 	job    *budget.Job
 }
 
-// next returns about maxAppendBytes of entries. With final, they end with the last one that is applied.
+// next returns about followBytes of entries. With final, they end with the last one that is applied.
 func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final bool, _ error) {
 	r := c.replica
 	var trimmed termRuns
@@ -209,7 +215,7 @@ func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final b
 			trimmed = slices.Clone(r.log.trimmed)
 		} else {
 			var held []*raftpb.Entry
-			held, found = r.log.Entries(c.last.Index+1, applied+1, maxAppendBytes)
+			held, found = r.log.Entries(c.last.Index+1, applied+1, followBytes)
 			entries, final = loggedEntries(held), c.last.Index+uint64(len(held)) == applied
 		}
 	})
@@ -236,7 +242,7 @@ func (c *logCursor) fromDisk(ctx context.Context, terms termRuns, base uint64) (
 	if c.disk == nil {
 		c.disk = c.replica.host.journal.log.ReadFrom(c.replica.id, c.last.Index+1)
 	}
-	for size := 0; size < maxAppendBytes && c.last.Index < base; {
+	for size := 0; size < followBytes && c.last.Index < base; {
 		if err := c.job.Step(ctx); err != nil {
 			return nil, err
 		}
@@ -245,6 +251,7 @@ func (c *logCursor) fromDisk(ctx context.Context, terms termRuns, base uint64) (
 			if c.unread, err = c.disk.Next(); err != nil {
 				return nil, err
 			}
+			c.job.Handled(wal.ReadBytes)
 		}
 		for ; len(c.unread) > 0 && c.last.Index < base; c.unread = c.unread[1:] {
 			e := c.unread[0]

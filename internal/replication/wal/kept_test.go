@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -38,7 +39,7 @@ func readTo(t *testing.T, r *Reader, last uint64) (from, to uint64, err error) {
 
 // sharedLog has groups 0 and 7 write entries 1 to count in the same frames. Some are longer than one read.
 func sharedLog(count uint64, keep Keep) *Log {
-	l, _, err := Open(Options{FS: vfs.NewMem(), Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 2 * readBytes})
+	l, _, err := Open(Options{FS: vfs.NewMem(), Dir: "/log", MarkFS: vfs.NewMem(), MarkPath: "/mark", FileBytes: 2 << 20})
 	must(0, err)
 	rng := rand.New(rand.NewPCG(1, 0))
 	for index := uint64(1); index <= count; index++ {
@@ -70,6 +71,39 @@ func TestReleasedEntriesAreReadWhileTheyAreWanted(t *testing.T) {
 	}
 }
 
+func TestReadersThatKeepTogetherReadTheLogOnce(t *testing.T) {
+	const count = 200
+	l := sharedLog(count, Keep{After: upTo(0), MaxBytes: math.MaxInt64})
+	reads := 0
+	l.FS = errorfs.Wrap(l.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads++
+		}
+		return nil
+	}))
+	readsFor := func(groups ...cluster.GroupID) int {
+		var readers []*Reader
+		for _, group := range groups {
+			readers = append(readers, l.ReadFrom(group, 1))
+			defer readers[len(readers)-1].Close()
+		}
+		for reads = 0; ; {
+			var last []*wire.LogEntry
+			for _, r := range readers {
+				if last = must(r.Next()); len(last[0].Data) > 0 && last[0].Data[0] != byte(r.group) {
+					t.Fatalf("group %d was given another's entry", r.group)
+				}
+			}
+			if last[len(last)-1].Index == count {
+				return reads
+			}
+		}
+	}
+	if one, both := readsFor(0), readsFor(0, 7); both != one || one == 0 || l.stretches.recent != nil {
+		t.Errorf("one reader made %d reads and two made %d, and %d stretches are still held", one, both, len(l.stretches.recent))
+	}
+}
+
 func TestKeptFilesAreBoundedAndThenSweptAway(t *testing.T) {
 	const count = 200
 	l := sharedLog(count, Keep{After: upTo(0), MaxBytes: math.MaxInt64})
@@ -90,8 +124,9 @@ func TestKeptFilesAreBoundedAndThenSweptAway(t *testing.T) {
 func FuzzReadingOneGroupOfAFrame(f *testing.F) {
 	f.Add(must((&wire.LogFrame{Sequence: 3, Records: []*wire.LogRecord{{}, {Group: 7, Entries: []*wire.LogEntry{{Index: 1}}}}}).MarshalVT()))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if entries, _ := (&Reader{group: 7}).appendEntries(nil, frame); len(entries) > len(frame) {
-			t.Fatalf("%d bytes gave %d entries", len(frame), len(entries))
+		s := &stretch{records: map[cluster.GroupID][][]byte{}}
+		if _ = s.add(frame); len(s.records[7]) > len(frame) {
+			t.Fatalf("%d bytes gave %d records", len(frame), len(s.records[7]))
 		}
 	})
 }

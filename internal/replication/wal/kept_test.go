@@ -87,17 +87,17 @@ func TestReadersThatKeepTogetherReadTheLogOnce(t *testing.T) {
 			readers = append(readers, l.ReadFrom(group, 1))
 			defer readers[len(readers)-1].Close()
 		}
-		for reads = 0; ; {
-			var last []*wire.LogEntry
+		reads = 0
+		for left := count * len(readers); left > 0; {
 			for _, r := range readers {
-				if last = must(r.Next()); len(last[0].Data) > 0 && last[0].Data[0] != byte(r.group) {
-					t.Fatalf("group %d was given another's entry", r.group)
+				for _, e := range must(r.Next()) {
+					if left--; len(e.Data) > 0 && e.Data[0] != byte(r.group) {
+						t.Fatalf("group %d was given another's entry", r.group)
+					}
 				}
 			}
-			if last[len(last)-1].Index == count {
-				return reads
-			}
 		}
+		return reads
 	}
 	if one, both := readsFor(0), readsFor(0, 7); both != one || one == 0 || l.stretches.recent != nil {
 		t.Errorf("one reader made %d reads and two made %d, and %d stretches are still held", one, both, len(l.stretches.recent))

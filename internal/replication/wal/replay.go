@@ -163,7 +163,7 @@ func (l *Log) read(into *readFile) (err error) {
 	if err != nil {
 		return err
 	}
-	in := bufio.NewReaderSize(f, int(min(1<<20, info.Size())))
+	in := bufio.NewReaderSize(f, int(min(ReadBytes, info.Size())))
 	var data []byte
 	for at := int64(0); at+headerBytes <= info.Size(); {
 		header, err := in.Peek(headerBytes)

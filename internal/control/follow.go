@@ -70,6 +70,7 @@ func (c *Control) sendPulses(ctx context.Context, disk *diskGauge) {
 		}
 		if layout.Has(format.Relief) {
 			pulse.Effort = &wire.Effort{RunNs: int64(time.Since(began)), WaitedNs: int64(c.BatchesWaited()), Work: work}
+			pulse.StandsAside = c.host.StandsAside()
 		}
 		if _, err := c.pulse.Call(ctx, cluster.ControlGroup, pulse); err != nil {
 			// The control group may have moved, or this node be removed, while it was away.

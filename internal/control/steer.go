@@ -141,6 +141,7 @@ func (h *hearing) facts(layout *cluster.Layout, watched []time.Time, weights map
 			Late:          time.Since(pulse.at) > downAfter/2,
 			Away:          missed > downAfter,
 			Overdue:       missed > max(layout.ReplaceAfter, downAfter),
+			Aside:         pulse.GetStandsAside(),
 			DiskFull:      pulse.GetDiskFull(),
 			NoRoomToSplit: pulse.GetNoRoomToSplit(),
 			NeededBytes:   pulse.GetNeededBytes(),

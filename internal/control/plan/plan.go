@@ -53,6 +53,8 @@ type NodeFacts struct {
 	Up, Overdue, DiskFull bool
 	// Late says that it has missed a pulse, and Away that it has been listened for in vain for long enough to be down.
 	Late, Away bool
+	// Aside says that it has handed all its groups over for being slow, and asks for none.
+	Aside bool
 	// Cramped says that its disk has lately filled during a move to it. It has room again once that copy is deleted, but not enough.
 	Cramped bool
 	// NoRoomToSplit says that the heirs of its groups could take its disk into the reserve.

@@ -25,7 +25,7 @@ func (p *planner) relieveLeaders() {
 	if !p.Has(format.Relief) {
 		return
 	}
-	away := slices.DeleteFunc(slices.Clone(p.usable), func(id cluster.NodeID) bool { return !p.facts.Nodes[id-1].Away })
+	away := slices.DeleteFunc(slices.Clone(p.usable), func(id cluster.NodeID) bool { return !p.out(id) })
 	r := &relief{planner: p, leaders: map[cluster.GroupID]cluster.NodeID{}, speeds: p.Relief.Speeds}
 	if p.facts.Speeds != nil {
 		r.speeds = p.facts.Speeds
@@ -51,6 +51,13 @@ func (p *planner) relieveLeaders() {
 	}
 }
 
+// out reports whether a node can be given nothing to lead.
+func (p *planner) out(id cluster.NodeID) bool {
+	return p.facts.Nodes[id-1].Away || p.facts.Nodes[id-1].Aside
+}
+
+func (p *planner) willing(id cluster.NodeID) bool { return p.up(id) && !p.out(id) }
+
 // needsNoRelief reports whether a node leads half of its groups again, or has lost them for good.
 func (p *planner) needsNoRelief(id cluster.NodeID) bool {
 	if !p.Node(id).Usable() {
@@ -64,7 +71,7 @@ func (p *planner) needsNoRelief(id cluster.NodeID) bool {
 			}
 		}
 	}
-	return p.up(id) && 2*led >= own
+	return p.willing(id) && 2*led >= own
 }
 
 // relief is a draft of a cluster.Relief.
@@ -93,7 +100,7 @@ func (r *relief) inherited(g cluster.GroupID) bool { return slices.Contains(r.ab
 
 // mayPass is false for a group whose own leader is back, so that it can ask for it.
 func (r *relief) mayPass(g cluster.GroupID) bool {
-	return r.ShardCount(g) > 0 && (!r.inherited(g) || !r.up(r.Wanted(g)[0]))
+	return r.ShardCount(g) > 0 && (!r.inherited(g) || !r.willing(r.Wanted(g)[0]))
 }
 
 func (r *relief) mayTake(g cluster.GroupID, id cluster.NodeID) bool {

@@ -192,3 +192,14 @@ func TestAHotGroupCountsForItsWeight(t *testing.T) {
 	o.expect("the elections", 0, 0, 12)
 	o.expect("the loss", o.settle(), 2, 11)
 }
+
+func TestTheGroupsOfANodeThatStandsAsideAreSpreadLikeALostOnes(t *testing.T) {
+	o := newOutage(t, 9, 3, 72)
+	o.lose(inOneZone, 5)
+	o.facts.Nodes[4], o.unready[5] = NodeFacts{Up: true, Aside: true}, true
+	o.expect("the handovers", 0, 0, 16)
+	o.expect("the relief", o.settle(), 18, 9)
+	o.bringBack(5)
+	clear(o.unready)
+	o.expect("the return", o.settle(), 26, 8)
+}

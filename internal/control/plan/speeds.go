@@ -23,10 +23,13 @@ const (
 	leastBusy = 0.6
 	// Waits of under tellingWait show only that a node is no busier than that.
 	tellingWait = 0.15
-	// A node holds the others up if batches wait there for pressedWait of the time, and pressedBy more than at the mean node, in two spans on end.
+	// A node holds the others up if batches wait there for pressedWait of the time, and pressedBy more than at the mean node, both lately and now.
 	pressedWait, pressedBy = 0.6, 0.2
-	// Speeds are multiples of speedStep.
-	speedStep, leastSpeed, mostSpeed = 5, 30, 200
+	// A checkpoint or a compaction fills any node for a few seconds. So each span is only a part of how a node has lately been,
+	// and an estimate stands for restSpans.
+	spanPart, restSpans = 0.25, 4
+	// Speeds are multiples of speedStep, and but for such a node's they change only by more than speedSlack of themselves.
+	speedStep, speedSlack, leastSpeed, mostSpeed = 5, 0.1, 30, 200
 	// Once no node's waits have reached calmWait for calmSpans, a minute, each speed takes a step back to the usual in every forgetSpans.
 	calmWait, calmSpans, forgetSpans = 0.3, 30, 3
 )
@@ -59,32 +62,34 @@ func (e Efforts) pressed() []cluster.NodeID {
 
 // Gauge turns efforts into speeds.
 type Gauge struct {
-	last Efforts
-	calm int
+	lately Efforts
+	// These count the spans since some node's waits were long, and since the last estimate.
+	calm, rested int
 }
 
 // Next returns the speeds that follow from those in force and one more span, or nil if they stand.
 func (g *Gauge) Next(speeds cluster.Speeds, span Efforts) cluster.Speeds {
-	last := g.last
-	g.last = span
-	if g.calm++; slices.ContainsFunc(span.nodes(), func(id cluster.NodeID) bool { return span[id].Waited >= calmWait }) {
-		g.calm = 0
+	before := g.lately
+	g.lately, g.calm, g.rested = Efforts{}, g.calm+1, g.rested+1
+	for id, now := range span {
+		was, known := before[id]
+		if !known {
+			was = span.mean()
+		}
+		g.lately[id] = Effort{was.Work + spanPart*(now.Work-was.Work), was.Waited + spanPart*(now.Waited-was.Waited)}
+		if now.Waited >= calmWait {
+			g.calm = 0
+		}
 	}
 	if g.calm >= calmSpans && g.calm%forgetSpans == 0 && len(speeds) > 0 {
 		return nearerUsual(speeds)
 	}
-	before := last.pressed()
-	if !slices.ContainsFunc(span.pressed(), func(id cluster.NodeID) bool { return slices.Contains(before, id) }) {
+	pressed := span.pressed()
+	if g.rested < restSpans || !slices.ContainsFunc(g.lately.pressed(), func(id cluster.NodeID) bool { return slices.Contains(pressed, id) }) {
 		return nil
 	}
-	both := Efforts{}
-	for id, e := range span {
-		if earlier, ok := last[id]; ok {
-			both[id] = Effort{(e.Work + earlier.Work) / 2, (e.Waited + earlier.Waited) / 2}
-		}
-	}
-	g.last = nil // the next estimate rests on spans of its own
-	return estimate(speeds, both)
+	g.rested = 0
+	return estimate(speeds, g.lately)
 }
 
 func nearerUsual(speeds cluster.Speeds) cluster.Speeds {
@@ -117,8 +122,9 @@ func estimate(speeds cluster.Speeds, efforts Efforts) cluster.Speeds {
 	}
 	next, median := cluster.Speeds{}, slices.Sorted(maps.Values(found))[len(found)/2]
 	maps.Copy(next, speeds)
+	pressed := efforts.pressed()
 	for id, speed := range found {
-		if speed *= cluster.UsualSpeed / median; math.Abs(speed-float64(speeds.Of(id))) > speedStep {
+		if speed *= cluster.UsualSpeed / median; slices.Contains(pressed, id) || math.Abs(speed/float64(speeds.Of(id))-1) > speedSlack {
 			next[id] = min(max(speedStep*int(math.Round(speed/speedStep)), leastSpeed), mostSpeed)
 		}
 	}

@@ -22,6 +22,9 @@ type race struct {
 	hot   map[cluster.GroupID]float64
 	// offered is the part of what the busiest node can take.
 	offered float64
+	// bursts has one node after another full for two spans.
+	bursts bool
+	spans  int
 }
 
 func newRace(t *testing.T, nodes, groups int, seed uint64) *race {
@@ -66,6 +69,10 @@ func (r *race) run(length time.Duration) (handovers int) {
 		for _, id := range slices.Sorted(maps.Keys(busy)) {
 			span[id] = Effort{work[id], min(0.95*math.Pow(r.offered*busy[id]/most*(1+0.03*r.chance.NormFloat64()), 4), 1)}
 		}
+		if r.spans++; r.bursts {
+			id := cluster.NodeID(r.spans/2%len(r.Nodes) + 1)
+			span[id] = Effort{work[id], 1}
+		}
 		r.facts.Speeds = r.gauge.Next(r.Relief.Speeds, span)
 		handovers += r.settle()
 	}
@@ -87,7 +94,7 @@ func TestLeadersFollowTheNodesSpeeds(t *testing.T) {
 			r := newRace(t, 9, 72, seed)
 			r.require("like nodes", 5*time.Minute, 0, 0.99)
 			r.cores[1] = 0.7
-			r.require("a slow node", 8*time.Second, 12, 0.88)
+			r.require("a slow node", 12*time.Second, 12, 0.88)
 			r.require("it stays slow", 5*time.Minute, 8, 0.88)
 			r.lose(inOneZone, aZone...)
 			r.require("a zone is lost", 8*time.Second, 24, 0.88)
@@ -111,6 +118,11 @@ func TestSpeedsMoveNoLeaderInVain(t *testing.T) {
 		"a slow node that keeps up": func(t *testing.T) *race {
 			r := newRace(t, 9, 72, 1)
 			r.cores[1], r.offered = 0.7, 0.8
+			return r
+		},
+		"checkpoints that fill each node in turn": func(t *testing.T) *race {
+			r := newRace(t, 9, 72, 1)
+			r.offered, r.bursts = 0.85, true
 			return r
 		},
 		"a hot group": func(t *testing.T) *race {

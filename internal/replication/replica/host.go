@@ -126,8 +126,9 @@ type Host struct {
 	ticks      int
 	touched    []*Replica
 	applyTasks chan *applyTask
-	// reluctantUntil is the tick before which this node, having been slow or being new, asks for no leadership.
+	// reluctantUntil is the tick before which this node, being new, asks for no leadership.
 	reluctantUntil int
+	aside          aside
 	// cold says that it started with much data and has yet to prepare its caches. While it does, it waits for preparingUntil.
 	cold           bool
 	preparingUntil int

@@ -121,8 +121,8 @@ func (r *Replica) yieldIfSlow() {
 	}
 	for _, id := range quicker {
 		if id != r.lead.Load().refusedBy && r.keepsUp(id) && r.fitToLead(id) {
-			h.reluctantUntil = h.ticks + reluctantTicks
-			r.yielding = yielding{term: r.voter.Term, notDueBackUntil: h.reluctantUntil}
+			h.aside.begin(h.ticks)
+			r.yielding = yielding{term: r.voter.Term, notDueBackUntil: h.ticks + reluctantTicks}
 			r.handOver(id, slower)
 			return
 		}

@@ -134,7 +134,9 @@ type Pulse struct {
 	// From a node of the standby: the groups of which it has all history, and which it follows closely.
 	Mirrored []uint32 `protobuf:"varint,70,rep,packed,name=mirrored,proto3" json:"mirrored,omitempty"`
 	// Since format 5.
-	Effort        *Effort `protobuf:"bytes,17,opt,name=effort,proto3" json:"effort,omitempty"`
+	Effort *Effort `protobuf:"bytes,17,opt,name=effort,proto3" json:"effort,omitempty"`
+	// The node leads nothing, because it is slow. Since format 5.
+	StandsAside   bool `protobuf:"varint,18,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *Pulse) GetEffort() *Effort {
 		return x.Effort
 	}
 	return nil
+}
+
+func (x *Pulse) GetStandsAside() bool {
+	if x != nil {
+		return x.StandsAside
+	}
+	return false
 }
 
 // Effort counts from when the node started.
@@ -1114,7 +1123,7 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"\rLayoutVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"#\n" +
 	"\rLayoutChanges\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\"\x8c\x03\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\"\xaf\x03\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\x12'\n" +
@@ -1129,7 +1138,8 @@ const file_internal_replication_wire_control_proto_rawDesc = "" +
 	"spareBytes\x12%\n" +
 	"\x04disk\x18\x10 \x01(\v2\x11.recant.wire.DiskR\x04disk\x12\x1a\n" +
 	"\bmirrored\x18F \x03(\rR\bmirrored\x12+\n" +
-	"\x06effort\x18\x11 \x01(\v2\x13.recant.wire.EffortR\x06effort\"P\n" +
+	"\x06effort\x18\x11 \x01(\v2\x13.recant.wire.EffortR\x06effort\x12!\n" +
+	"\fstands_aside\x18\x12 \x01(\bR\vstandsAside\"P\n" +
 	"\x06Effort\x12\x15\n" +
 	"\x06run_ns\x18\x01 \x01(\x03R\x05runNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x12\n" +

@@ -152,6 +152,18 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.StandsAside {
+		i--
+		if m.StandsAside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Effort != nil {
 		size, err := m.Effort.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1130,6 +1142,9 @@ func (m *Pulse) SizeVT() (n int) {
 		l = m.Effort.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StandsAside {
+		n += 3
+	}
 	if len(m.Mirrored) > 0 {
 		l = 0
 		for _, e := range m.Mirrored {
@@ -2038,6 +2053,26 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsAside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandsAside = bool(v != 0)
 		case 70:
 			if wireType == 0 {
 				var v uint32

@@ -29,7 +29,7 @@ from pathlib import Path
 from typing import Any
 
 NODES, ZONES = 9, 3
-ONE_NODE, ONE_ZONE = [4], [1, 4, 7]
+ONE_NODE, ONE_ZONE, ONE_WEAK = [4], [1, 4, 7], [3]
 # A node's ports follow its first, which is for HTTP.
 GRPC, PEER, PPROF, ECHO, PORTS_PER_NODE = 1, 2, 3, 4, 10
 SHORTEST_FREEZE_S, LONGEST_FREEZE_S = 0.010, 0.050
@@ -41,6 +41,15 @@ with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as port:
     while True:
         data, sender = port.recvfrom(32)
         port.sendto(data, sender)
+"""
+# It takes about a third of a core, in bursts that are too short to be taken for stalls.
+THIEF_PROGRAM = """
+import time
+while True:
+    until = time.process_time() + 0.001
+    while time.process_time() < until:
+        pass
+    time.sleep(0.0015)
 """
 
 Json = dict[str, Any]
@@ -185,6 +194,13 @@ class Weather:
         while self.second() < self.args.at + self.args.away and self.reach(self.second() + 0.002):
             self.freeze(ONE_NODE, 0.004)
 
+    def weaken(self, nodes: list[int]) -> None:
+        self.reach(self.args.at)
+        thieves = [self.cluster.spawn([self.args.cores[i]], [sys.executable, "-c", THIEF_PROGRAM]) for i in nodes]
+        self.reach(self.args.at + self.args.away)
+        for thief in thieves:
+            thief.kill()
+
     def kill(self, nodes: list[int]) -> None:
         self.reach(self.args.at)
         self.cluster.send(nodes, signal.SIGKILL)
@@ -231,6 +247,8 @@ CONDITIONS: dict[str, Callable[[Weather], list[Callable[[], None]]]] = {
     "noisy2": lambda w: w.noise(0.02),
     "noisy10": lambda w: w.noise(0.10),
     "slow": lambda w: [w.slow],
+    "weak": lambda w: [lambda: w.weaken(ONE_WEAK)],
+    "weak-zone-kill": lambda w: [lambda: w.weaken(ONE_WEAK), lambda: w.kill(ONE_ZONE)],
     "kill": lambda w: [lambda: w.kill(ONE_NODE)],
     "zone-kill": lambda w: [lambda: w.kill(ONE_ZONE)],
     "zone-freeze": lambda w: [w.freeze_zone],

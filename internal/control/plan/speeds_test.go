@@ -143,6 +143,6 @@ func TestSpeedsMoveNoLeaderInVain(t *testing.T) {
 func TestALargeClustersSlowestNodesLeadLess(t *testing.T) {
 	r := newRace(t, 72, 144, 1)
 	r.cores = map[cluster.NodeID]float64{7: 0.5, 30: 0.6, 51: 0.55}
-	r.require("three slow nodes", 20*time.Second, 10, 0.65)
-	r.require("they stay slow", time.Minute, 4, 0.8)
+	r.require("three slow nodes", 20*time.Second, 10, 0.6)
+	r.require("they stay slow", time.Minute, 4, 0.74)
 }

@@ -92,3 +92,16 @@ func TestASlowNodeLeadsFewerGroupsUntilItIsQuickAgain(t *testing.T) {
 		s.awaitEvenLeaders(s.machines, 4)
 	})
 }
+
+func TestTheGroupsOfANodeWithASlowDiskAreSpreadOverAllTheOthers(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 5, 20), func(s *scenario) {
+		m := s.machines[3]
+		s.awaitEvenLeaders(s.machines, 4)
+		defer s.writeThroughout(s.machines[0])()
+		m.disk.SetSyncTime(30 * time.Millisecond)
+		s.requireWithin(10*time.Second, s.awaitEvenLeaders(s.except(m), 5), "evening out")
+		m.disk.SetSyncTime(s.syncTime)
+		s.awaitEvenLeaders(s.machines, 4)
+	})
+}

@@ -41,4 +41,4 @@ With two groups for each node, the default, one node's loss cannot be evened at 
 ## What is left
 
 A leader whose followers commit ahead of its disk for 300 ms hands over at once, and asks back 20 s later. On 72 busy machines most changes of leader seemed to be of that kind, and each cost a rollback's trace a step.
-They are now logged. To wait longer would cost people's saves nothing while the followers commit, but that is untried.
+It now [waits 2 s](shares-of-leaders.md), as that costs people's saves nothing while the followers commit.

@@ -42,15 +42,8 @@ with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as port:
         data, sender = port.recvfrom(32)
         port.sendto(data, sender)
 """
-# It takes about a third of a core, in bursts that are too short to be taken for stalls.
-THIEF_PROGRAM = """
-import time
-while True:
-    until = time.process_time() + 0.001
-    while time.process_time() < until:
-        pass
-    time.sleep(0.0015)
-"""
+# Beside a node's two busy threads, it gets a third of the core or more.
+THIEF_PROGRAM = "while True: pass"
 
 Json = dict[str, Any]
 

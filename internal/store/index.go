@@ -145,10 +145,18 @@ func (g *Group) scanIndexed(scan *changeScan, anyOf []Term) error {
 			prefixes = append(prefixes, string(term.appendPrefix(nil)))
 		}
 	}
-	return g.eachListedBlock(prefixes, first, scan.span.UpTo, func(block hlc.Timestamp) bool {
-		scan.meta.Seek(max(block, scan.span.After+1))
+	// A page of an audit seldom needs a batch of one group's blocks.
+	blocks := jumps{column: g.columns[metaColumn], alone: jumpsPerBatch, visit: func(r Range) bool {
+		scan.meta.Seek(r.After + 1)
 		return scan.nextBlock()
+	}}
+	err = g.eachListedBlock(prefixes, first, scan.span.UpTo, func(block hlc.Timestamp) bool {
+		return blocks.add(Range{After: max(block-1, scan.span.After)})
 	})
+	if !blocks.flush() {
+		return nil
+	}
+	return err
 }
 
 // eachListedBlock visits, in order, the blocks that begin from first up to a time and have any of some terms, until visit returns false.

@@ -55,20 +55,29 @@ func (g *Group) skimBlocks(ranges iter.Seq2[index.Range, error], pace func() err
 			stopped = paceErr == nil && wanted(c) && !yield(c, nil)
 			return paceErr == nil && !stopped
 		}
-		for span, err := range ranges {
-			scan.span = Range(span)
+		blocks := jumps{column: g.columns[metaColumn], visit: func(span Range) bool {
+			scan.span = span
 			scan.meta.Seek(span.After + 1)
-			for more := err == nil; more; more = err == nil && scan.nextBlock() && scan.meta.Following() <= span.UpTo {
+			for more := true; more; more = err == nil && scan.nextBlock() && scan.meta.Following() <= span.UpTo {
 				err = pace()
 			}
-			if stopped {
+			if err = cmp.Or(err, paceErr, scan.err, scan.meta.Err()); err != nil && !stopped {
+				yield(nil, g.notice(err))
+			}
+			return err == nil && !stopped
+		}}
+		for span, err := range ranges {
+			if err != nil {
+				if blocks.flush() {
+					yield(nil, g.notice(err))
+				}
 				return
 			}
-			if err = cmp.Or(err, paceErr, scan.err, scan.meta.Err()); err != nil {
-				yield(nil, g.notice(err))
+			if !blocks.add(Range(span)) {
 				return
 			}
 		}
+		blocks.flush()
 	}
 }
 

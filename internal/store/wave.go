@@ -60,6 +60,13 @@ func (w *Wave) ToRead(b Batch) { w.add(b, false) }
 // outgrown store is likely to lack them.
 func (w *Wave) ToWrite(b Batch) { w.add(b, b.group.store.outgrown.Load()) }
 
+// ToSkim adds the change records of some versions, apart from those in the archive. It overwrites the slice.
+func (w *Wave) ToSkim(g *Group, versions []hlc.Timestamp) {
+	local := g.columns[metaColumn].LocalFrom()
+	versions = slices.DeleteFunc(versions, func(v hlc.Timestamp) bool { return v == 0 || v < local })
+	w.apart = append(w.apart, func(direct.Reader) { g.columns[metaColumn].Prefetch(versions) })
+}
+
 func (w *Wave) add(b Batch, needsKits bool) {
 	g, s := b.group, b.group.store
 	_, trusted := g.cacheKey("")

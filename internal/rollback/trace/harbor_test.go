@@ -440,11 +440,9 @@ func (h *harbor) search(g *harborGroup, req *pb.StepRequest, news []*harborEntry
 }
 
 func (d *damage) readersOf(told *pb.StepRequest) *harborEntry {
-	var m mentions
-	_ = m.addCut(told.GetTainted(), told.GetHashCut(), func() {}) // the driver has just encoded them
-	e := &harborEntry{readers: make([][]uint32, len(d.own)), mentions: m.len(), cut: told.GetHashCut() > 0}
-	for _, version := range m.versions {
-		if reader := d.reader[version/versionGap]; reader != 0 {
+	e := &harborEntry{readers: make([][]uint32, len(d.own)), cut: told.GetHashCut() > 0}
+	for s := (stream{rest: told.GetTainted(), cut: told.GetHashCut()}); s.next(); e.mentions++ {
+		if reader := d.reader[s.version/versionGap]; reader != 0 {
 			e.readers[d.shard[reader]] = append(e.readers[d.shard[reader]], reader)
 		}
 	}

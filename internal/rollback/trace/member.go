@@ -89,13 +89,16 @@ func (p *party) pushRound(m *member) {
 			}
 		}
 	} else {
-		told := make([]*pb.StepRequest, len(run))
+		told, count := make([]*pb.StepRequest, len(run)), 0
 		for i, e := range run {
-			told[i] = e.GetTold()
+			told[i], count = e.GetTold(), count+e.mentions
 		}
-		all, cut, _ := mentionsOf(told, p.log.pace) // the log encoded them
-		req = joined(told)
-		req.Tainted, req.HashCut = all.takeCut(all.len(), cut), cut
+		if req = joined(told); len(run) == 1 {
+			req.Tainted = told[0].GetTainted()
+		} else {
+			all, _ := mentionsOf(told) // the hashes are whole
+			req.Tainted = all.take(count, 0, p.log.pace)
+		}
 	}
 	req.Do = pb.StepRequest_ROUND
 	p.push(m, req)

@@ -22,10 +22,6 @@ func (m *mentions) add(version hlc.Timestamp, hash uint64) {
 	m.versions, m.hashes = append(m.versions, version), append(m.hashes, hash)
 }
 
-func (m *mentions) addAll(other *mentions) {
-	m.versions, m.hashes = append(m.versions, other.versions...), append(m.hashes, other.hashes...)
-}
-
 func (m *mentions) len() int { return len(m.versions) }
 
 func (m *mentions) sort(pace func()) {
@@ -44,51 +40,39 @@ func (m *mentions) sort(pace func()) {
 	m.hashes = hashes
 }
 
-// take removes the first n at most, which must be in order, and encodes them: each is the gap from the version before, and the hash.
-func (m *mentions) take(n int) []byte { return m.takeCut(n, 0) }
+// appendMention encodes the gap from the version before, and the hash without its lowest bytes.
+func appendMention(to []byte, gap hlc.Timestamp, hash uint64, cut uint32) []byte {
+	to = binary.LittleEndian.AppendUint64(binary.AppendUvarint(to, uint64(gap)), hash>>(8*cut))
+	return to[:len(to)-int(cut)]
+}
 
-// takeCut leaves off each hash's lowest bytes.
-func (m *mentions) takeCut(n int, cut uint32) (encoded []byte) {
+// take removes the first n at most, which must be in order, and encodes them.
+func (m *mentions) take(n int) (encoded []byte) {
 	n = min(n, m.len())
 	encoded = make([]byte, 0, 12*n)
 	var last hlc.Timestamp
 	for i, version := range m.versions[:n] {
-		encoded, last = binary.LittleEndian.AppendUint64(binary.AppendUvarint(encoded, uint64(version-last)), m.hashes[i]>>(8*cut)), version
-		encoded = encoded[:len(encoded)-int(cut)]
+		encoded, last = appendMention(encoded, version-last, m.hashes[i], 0), version
 	}
 	m.versions, m.hashes = m.versions[n:], m.hashes[n:]
 	return encoded
 }
 
-func (m *mentions) addEncoded(encoded []byte, pace func()) error { return m.addCut(encoded, 0, pace) }
-
-// addCut is for the result of takeCut. It leaves each hash shifted down.
-func (m *mentions) addCut(encoded []byte, cut uint32, pace func()) error {
-	if cut > hashBytes {
-		return errMalformed
-	}
-	size := int(hashBytes - cut)
-	m.versions, m.hashes = slices.Grow(m.versions, len(encoded)/(size+1)), slices.Grow(m.hashes, len(encoded)/(size+1))
-	for last := hlc.Timestamp(0); len(encoded) > 0; {
-		gap, n := binary.Uvarint(encoded)
-		version := last + hlc.Timestamp(gap)
-		if n <= 0 || len(encoded) < n+size || version < last {
-			return errMalformed
-		}
-		var hash [hashBytes]byte
-		encoded = encoded[n+copy(hash[:size], encoded[n:]):]
-		m.add(version, binary.LittleEndian.Uint64(hash[:]))
-		if last = version; m.len()%visitsPerPace == 0 {
+func (m *mentions) addEncoded(encoded []byte, pace func()) error {
+	m.versions, m.hashes = slices.Grow(m.versions, len(encoded)/(hashBytes+1)), slices.Grow(m.hashes, len(encoded)/(hashBytes+1))
+	s := stream{rest: encoded}
+	for s.next() {
+		if m.add(s.version, s.hash); m.len()%visitsPerPace == 0 {
 			pace()
 		}
 	}
-	return nil
+	return s.err()
 }
 
 // sought are the mentions of one round, ready for look-ups.
 type sought struct {
 	mentions
-	filter bloom.Filter // of versions
+	filter bloom.Filter // of versions, or nil
 	// cut is how many bytes their hashes lack.
 	cut uint32
 }
@@ -101,8 +85,8 @@ func scatter(version hlc.Timestamp) uint64 {
 }
 
 // soughtOf takes mentions that are in order.
-func soughtOf(m mentions, cut uint32, pace func()) *sought {
-	s := &sought{m, bloom.New(m.len()), cut}
+func soughtOf(m mentions, pace func()) *sought {
+	s := &sought{m, bloom.New(m.len()), 0}
 	for i, version := range s.versions {
 		if s.filter.Add(scatter(version)); i%visitsPerPace == 0 {
 			pace()
@@ -111,18 +95,23 @@ func soughtOf(m mentions, cut uint32, pace func()) *sought {
 	return s
 }
 
-// outside returns those that are not sought.
-func (m *mentions) outside(s *sought) *mentions {
-	some := &mentions{}
-	for i, version := range m.versions {
-		if !s.mayHave(version) || !s.has(version, m.hashes[i]) {
-			some.add(version, m.hashes[i])
+// strikeFrom returns those of some encoded mentions that are not sought.
+func (s *sought) strikeFrom(encoded []byte, pace func()) []byte {
+	var rest mentions
+	for m, read := (stream{rest: encoded}), 1; m.next(); read++ {
+		if !s.mayHave(m.version) || !s.has(m.version, m.hash) {
+			rest.add(m.version, m.hash)
+		}
+		if read%visitsPerPace == 0 {
+			pace()
 		}
 	}
-	return some
+	return rest.take(rest.len())
 }
 
-func (s *sought) mayHave(version hlc.Timestamp) bool { return s.filter.MayHave(scatter(version)) }
+func (s *sought) mayHave(version hlc.Timestamp) bool {
+	return s.filter == nil || s.filter.MayHave(scatter(version))
+}
 
 func (s *sought) has(version hlc.Timestamp, hash uint64) bool {
 	i, _ := slices.BinarySearch(s.versions, version)

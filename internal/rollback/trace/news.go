@@ -7,7 +7,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
-	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
 // news is the log of all that a search's groups have to hear: the tainted versions that any of them has named, and the scans
@@ -26,8 +25,9 @@ type news struct {
 	hashCut uint32
 	relied  mentions
 
-	// unsent, which are in order, and then unsorted wait for an entry with room for them.
-	unsent, unsorted mentions
+	// unsent has so many mentions that wait for an entry with room for them.
+	unsent  merger
+	waiting int
 	// all counts those too.
 	all tally
 	// hits counts the entries' bytes of those.
@@ -39,7 +39,7 @@ type news struct {
 // logged is one entry.
 type logged struct {
 	*pb.News
-	bytes int
+	bytes, mentions int
 	// given is nil unless it has been sent to the nodes, and is closed once it has reached all that it will.
 	given <-chan struct{}
 }
@@ -55,24 +55,21 @@ type tally struct {
 
 func (t *tally) add(other tally) { t.count, t.sum = t.count+other.count, t.sum+other.sum }
 
-func (m *mentions) tally() tally {
-	t := tally{count: int64(m.len())}
-	for i, version := range m.versions {
-		t.sum += scatter(version ^ hlc.Timestamp(m.hashes[i]))
+func tallyOf(encoded []byte, pace func()) (t tally, _ error) {
+	s := stream{rest: encoded}
+	for s.next() {
+		if t.add(tally{1, scatter(s.version ^ hlc.Timestamp(s.hash))}); t.count%(16*visitsPerPace) == 0 {
+			pace()
+		}
 	}
-	return t
+	return t, s.err()
 }
 
-func (n *news) waiting() int { return n.unsent.len() + n.unsorted.len() }
-
-// add takes some of a group's mentions, which are in order and which the log does not have.
-func (n *news) add(g cluster.GroupID, m mentions) {
-	if m.len() == 0 {
-		return
-	}
-	n.unsorted.addAll(&m)
-	if n.all.add(m.tally()); n.room >= 0 {
-		encoded := m.take(m.len())
+// add takes some of a group's mentions, which the log does not have, and their tally.
+func (n *news) add(g cluster.GroupID, encoded []byte, t tally) {
+	n.unsent.add(encoded, 0)
+	n.all.add(t)
+	if n.waiting += int(t.count); n.room >= 0 && t.count > 0 {
 		n.byGroup[g], n.room = append(n.byGroup[g], encoded), n.room-int64(cap(encoded))
 	}
 }
@@ -81,28 +78,24 @@ func (n *news) add(g cluster.GroupID, m mentions) {
 func (n *news) namedBy(g cluster.GroupID) *sought {
 	var m mentions
 	for _, encoded := range n.byGroup[g] {
-		_ = m.addEncoded(encoded, n.pace) // add encoded them
+		_ = m.addEncoded(encoded, n.pace) // they have been tallied
 	}
 	m.sort(n.pace)
-	return soughtOf(m, 0, n.pace)
+	return soughtOf(m, n.pace)
 }
 
 // grow adds an entry with at most so many mentions, the oldest first, if there is anything to tell. atRest says that
 // every group has heard all the entries, and has named all that it found. If it adds none then, the search is over.
 func (n *news) grow(most int, atRest bool) bool {
-	if n.unsent.len() < most && n.unsorted.len() > 0 {
-		n.unsorted.addAll(&n.unsent)
-		n.unsorted.sort(n.pace)
-		n.unsent, n.unsorted = n.unsorted, mentions{}
-	}
 	e := &pb.StepRequest{}
 	if n.room >= 0 { // or else a reliance on it could not be checked
 		e.HashCut = n.hashCut
 	}
-	if e.Tainted = n.unsent.takeCut(most, e.GetHashCut()); !n.scans.next(e, atRest, most*mentionBytes, n.pace) {
+	some := min(most, n.waiting)
+	if e.Tainted, n.waiting = n.unsent.take(some, e.GetHashCut(), n.pace), n.waiting-some; !n.scans.next(e, atRest, most*mentionBytes, n.pace) {
 		return false
 	}
-	entry := &logged{News: &pb.News{Name: rand.Uint64(), Told: e}, bytes: e.SizeVT()}
+	entry := &logged{News: &pb.News{Name: rand.Uint64(), Told: e}, bytes: e.SizeVT(), mentions: some}
 	n.entries, n.room, n.hits = append(n.entries, entry), n.room-int64(entry.bytes+entryBytes), n.hits+int64(len(e.GetHits()))
 	return true
 }
@@ -117,15 +110,13 @@ func (n *news) isSound() bool {
 // hasAll reads the whole log.
 func (n *news) hasAll(m mentions) bool {
 	m.sort(n.pace)
-	of, known := soughtOf(m, 0, n.pace), make([]bool, m.len())
+	of, known := soughtOf(m, n.pace), make([]bool, m.len())
 	for _, named := range n.byGroup {
 		for _, encoded := range named {
-			var version hlc.Timestamp
-			for r, read := codec.NewReader(encoded), 0; r.More(); read++ {
-				version += hlc.Timestamp(r.Uvarint())
-				if hash := r.Uint64(); of.mayHave(version) {
-					for i, _ := slices.BinarySearch(of.versions, version); i < of.len() && of.versions[i] == version; i++ {
-						known[i] = known[i] || of.hashes[i] == hash
+			for s, read := (stream{rest: encoded}), 0; s.next(); read++ {
+				if of.mayHave(s.version) {
+					for i, _ := slices.BinarySearch(of.versions, s.version); i < of.len() && of.versions[i] == s.version; i++ {
+						known[i] = known[i] || of.hashes[i] == s.hash
 					}
 				}
 				if read%(16*visitsPerPace) == 0 {
@@ -169,17 +160,13 @@ func joined(run []*pb.StepRequest) *pb.StepRequest {
 	return all
 }
 
-// mentionsOf returns those of a run of entries, in order, and how many bytes their hashes lack.
-func mentionsOf(run []*pb.StepRequest, pace func()) (m mentions, cut uint32, err error) {
-	for i, e := range run {
-		if i > 0 && e.GetHashCut() != cut {
-			return m, 0, errMalformed
+// mentionsOf returns those of a run of entries, and how many bytes their hashes lack.
+func mentionsOf(run []*pb.StepRequest) (m merger, cut uint32) {
+	for _, e := range run {
+		if cut = e.GetHashCut(); cut != run[0].GetHashCut() {
+			return merger{err: errMalformed}, 0
 		}
-		cut = e.GetHashCut()
-		if err := m.addCut(e.GetTainted(), cut, pace); err != nil {
-			return m, 0, err
-		}
+		m.add(e.GetTainted(), cut)
 	}
-	m.sort(pace)
-	return m, cut, nil
+	return m, cut
 }

@@ -150,8 +150,8 @@ func TestAShelfKeepsWithinItsBoundAndEmptiesItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &Memory{SearchBytes: 2000}
 		held := func(name uint64) bool {
-			_, err := m.given.gather(t.Context(), &pb.StepRequest{News: []*pb.News{{Name: name}}, WaitMicros: 1000})
-			return err == nil
+			_, held := m.given.gather(t.Context(), &pb.StepRequest{News: []*pb.News{{Name: name}}, WaitMicros: 1000})
+			return held
 		}
 		for name := range uint64(3) {
 			time.AfterFunc(time.Microsecond, func() { m.Hold(&pb.News{Name: name, Told: &pb.StepRequest{Tainted: make([]byte, 400)}}) })

@@ -84,7 +84,7 @@ func (p *party) searching(onlyReaders bool) *pb.StepRequest {
 func (p *party) mostMentions() int { return mentionsIn(p.driver.roundBytes) }
 
 // flooded reports whether the groups are to keep what they find for now.
-func (p *party) flooded() bool { return p.log.waiting() > p.mostMentions() }
+func (p *party) flooded() bool { return p.log.waiting > p.mostMentions() }
 
 // room returns how many mentions an entry may have.
 func (p *party) room() int { return p.groups.roomFor(p.driver.roundBytes, p.log.hashCut) }
@@ -106,7 +106,7 @@ func (p *party) run(ctx context.Context, mustSave func() bool) (Replies, error) 
 		if reports != nil && len(p.calling) == 0 {
 			return reports, nil
 		}
-		if (p.log.waiting() > 0 || p.log.scans.hasNews()) && p.nextEntry.After(time.Now()) && p.nextEntry.Before(until) {
+		if (p.log.waiting > 0 || p.log.scans.hasNews()) && p.nextEntry.After(time.Now()) && p.nextEntry.Before(until) {
 			until = p.nextEntry
 		}
 		p.driver.Pacer.Pause()
@@ -155,7 +155,7 @@ func (p *party) reports() Replies {
 // plan adds to the log, and gives each member that is ready for one its next request.
 func (p *party) plan(mustSave func() bool) error {
 	named, atRest := p.survey()
-	if standIns := p.standIns(); atRest && p.log.waiting() == 0 && len(standIns) > 0 {
+	if standIns := p.standIns(); atRest && p.log.waiting == 0 && len(standIns) > 0 {
 		p.finished(false)
 		if err := p.begin(standIns, false); err != nil {
 			return err
@@ -171,7 +171,7 @@ func (p *party) plan(mustSave func() bool) error {
 	}
 	p.log.forget(heard)
 	switch ahead := len(p.log.entries) - heard; {
-	case atRest && p.log.waiting() == 0 && (p.closing || !p.grow(true)):
+	case atRest && p.log.waiting == 0 && (p.closing || !p.grow(true)):
 		if err := p.close(named, mustSave); err != nil {
 			return err
 		}
@@ -309,7 +309,7 @@ func (p *party) hear(answers []answer) error {
 	if p.log.scans.join.match(p.log.pace); p.log.scans.join.bytes > p.driver.Memory.SearchBytes {
 		return errTooDear
 	}
-	if p.closing && (p.log.waiting() > 0 || p.log.scans.hasNews()) {
+	if p.closing && (p.log.waiting > 0 || p.log.scans.hasNews()) {
 		return errOtherTaint
 	}
 	if err := p.rejoin(lost); err != nil || len(failed) == 0 {
@@ -320,29 +320,31 @@ func (p *party) hear(answers []answer) error {
 
 // take adds to the log what a group has just named, apart from what it has.
 func (p *party) take(g cluster.GroupID, m *member, reply *pb.StepResponse) error {
-	named := &mentions{}
-	if err := errors.Join(named.addEncoded(reply.GetTainted(), p.log.pace), p.log.relied.addEncoded(reply.GetRelied(), p.log.pace),
+	encoded := reply.GetTainted()
+	named, err := tallyOf(encoded, p.log.pace)
+	if err := errors.Join(err, p.log.relied.addEncoded(reply.GetRelied(), p.log.pace),
 		p.log.scans.hear(reply, p.log.pace)); err != nil {
 		return err
 	}
 	m.reply = &pb.StepResponse{Checkpoint: reply.GetCheckpoint(), Through: reply.GetThrough()}
-	m.working, m.more = false, named.len() >= int(m.req.GetMaxTainted()) || reply.GetMore()
+	m.working, m.more = false, named.count >= int64(m.req.GetMaxTainted()) || reply.GetMore()
 	if reply.GetLacks() {
 		if m.heard = m.from; m.req.GetWaitMicros() == 0 {
 			m.lacksBelow, p.lacked = len(p.log.entries), p.lacked+1
 		}
 	}
 	if !m.standsIn {
-		m.named.add(named.tally())
+		m.named.add(named)
 	}
-	if m.rejoined && named.len() > 0 {
+	if m.rejoined && named.count > 0 {
 		if m.known == nil {
 			m.known = p.log.namedBy(g)
 		}
-		named = named.outside(m.known)
+		encoded = m.known.strikeFrom(encoded, p.log.pace)
+		named, _ = tallyOf(encoded, p.log.pace)
 	}
-	if p.log.add(g, *named); m.past != nil {
-		m.past.named.add(named.tally())
+	if p.log.add(g, encoded, named); m.past != nil {
+		m.past.named.add(named)
 	}
 	if !m.rests() || m.heard < m.horizon {
 		return nil

@@ -2,8 +2,6 @@ package trace
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -30,8 +28,6 @@ type shelved struct {
 
 // shelfLife outlasts most searches.
 const shelfLife = time.Minute
-
-var errNotHeld = errors.New("the node does not hold the news")
 
 // Hold takes an entry that a driver gives the node.
 func (m *Memory) Hold(entry *pb.News) {
@@ -75,8 +71,11 @@ func (s *shelf) find(name uint64) (told *pb.StepRequest, grown <-chan struct{}) 
 	return told, s.grown
 }
 
-// gather returns what each entry of a request tells, or errNotHeld.
-func (s *shelf) gather(ctx context.Context, req *pb.StepRequest) (run []*pb.StepRequest, err error) {
+// gather returns what each entry of a ROUND tells, if the node holds them all in time.
+func (s *shelf) gather(ctx context.Context, req *pb.StepRequest) (run []*pb.StepRequest, held bool) {
+	if len(req.GetNews()) == 0 {
+		return []*pb.StepRequest{req}, true
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(req.GetWaitMicros())*time.Microsecond)
 	defer cancel()
 	for _, e := range req.GetNews() {
@@ -87,29 +86,11 @@ func (s *shelf) gather(ctx context.Context, req *pb.StepRequest) (run []*pb.Step
 				select {
 				case <-grown:
 				case <-ctx.Done():
-					return nil, errNotHeld
+					return nil, false
 				}
 			}
 		}
 		run = append(run, told)
 	}
-	return run, nil
-}
-
-// newsIn returns what a ROUND tells. It decodes the mentions once for all the node's groups that hear them together.
-func (p *Part) newsIn(ctx context.Context, req *pb.StepRequest) (told *pb.StepRequest, _ *sought, err error) {
-	p.Pacer.Pause()
-	run, name := []*pb.StepRequest{req}, fmt.Sprint("turn ", req.GetStep(), req.GetTurn())
-	if news := req.GetNews(); len(news) > 0 {
-		if run, err = p.Memory.given.gather(ctx, req); err != nil {
-			return nil, nil, err
-		}
-		name = fmt.Sprint("entries ", news[0].GetName(), len(news))
-	}
-	of, err, _ := p.Memory.decoding.Do(name, func() (any, error) {
-		defer p.Pacer.Pause()
-		m, cut, err := mentionsOf(run, p.pace(ctx))
-		return soughtOf(m, cut, p.pace(ctx)), err
-	})
-	return joined(run), of.(*sought), err
+	return run, true
 }

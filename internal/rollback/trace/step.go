@@ -3,7 +3,6 @@ package trace
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/bloom"
@@ -46,8 +45,8 @@ type step struct {
 type finder interface {
 	// begin taints what it can without hearing from any other group.
 	begin(ctx context.Context) error
-	// findReaders blames each read of some versions, of which there is at least one.
-	findReaders(ctx context.Context, of *sought) error
+	// findReaders blames each read of the versions that some news names.
+	findReaders(ctx context.Context, run []*pb.StepRequest) error
 	// settle empties unsettled. It makes sure of those keys' later changes, and adds to fresh.
 	settle(ctx context.Context) error
 }
@@ -122,23 +121,19 @@ func (s *step) round(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse
 	if searching && req.GetAllowance() > 0 {
 		search.allowance = search.spent + req.GetAllowance()
 	}
-	told, of, err := s.part.newsIn(ctx, req)
-	switch {
-	case errors.Is(err, errNotHeld):
+	s.part.Pacer.Pause()
+	run, held := s.part.Memory.given.gather(ctx, req)
+	if !held {
 		resp, err := s.news(ctx, req)
 		if err == nil {
 			resp.Lacks = true
 		}
 		return resp, err
-	case err != nil:
-		return nil, err
-	case of.cut > 0 && !searching:
-		return nil, errMalformed
-	case of.len() > 0:
-		if err := s.finder.findReaders(ctx, of); err != nil {
-			return nil, err
-		}
 	}
+	if err := s.finder.findReaders(ctx, run); err != nil {
+		return nil, err
+	}
+	told := joined(run)
 	if err := s.hearOfScans(ctx, told); err != nil {
 		return nil, err
 	}

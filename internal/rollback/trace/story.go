@@ -77,6 +77,6 @@ func (p *party) noteProgress() {
 	for _, g := range behind[:min(len(behind), mostShown)] {
 		last = append(last, fmt.Sprintf("%d:%v@%d", g, p.members[g].do(), p.members[g].from))
 	}
-	p.driver.note(p.age(), "a search goes on", "took", p.age(), "entries", len(p.log.entries), "named", p.log.all.count, "unsent", p.log.waiting(),
+	p.driver.note(p.age(), "a search goes on", "took", p.age(), "entries", len(p.log.entries), "named", p.log.all.count, "unsent", p.log.waiting,
 		"rejoined", p.rejoined, "at_work", len(behind), "last", last)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -335,8 +336,23 @@ func (s windowed) begin(ctx context.Context) error {
 	})
 }
 
-func (s windowed) findReaders(ctx context.Context, of *sought) error {
-	w, pace := s.window, s.part.pace(ctx)
+// findReaders decodes a round's news once for all the node's groups that get it together.
+func (s windowed) findReaders(ctx context.Context, run []*pb.StepRequest) error {
+	w, pace, req := s.window, s.part.pace(ctx), run[0]
+	if len(run) > 1 || req.GetHashCut() > 0 {
+		return errMalformed
+	} else if len(req.GetTainted()) == 0 {
+		return nil
+	}
+	decoded, err, _ := s.part.Memory.decoding.Do(fmt.Sprint(s.id, s.turn), func() (any, error) {
+		var m mentions
+		err := m.addEncoded(req.GetTainted(), pace)
+		return soughtOf(m, pace), err
+	})
+	if err != nil {
+		return err
+	}
+	of := decoded.(*sought)
 	first := sort.Search(len(w.reads), func(i int) bool { return w.list[w.reads[i].reader].version > of.versions[0] })
 	for i := first; i < len(w.reads); i++ {
 		if i%visitsPerPace == 0 {

@@ -408,6 +408,8 @@ func (g *group) VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error)
 
 func (g *group) PrefetchKeys([]string) {}
 
+func (g *group) PrefetchRecords([]hlc.Timestamp) {}
+
 func (*group) Partitions() recantpb.Partitions { return nil }
 
 func (g *group) AboutChanges(r store.Range) (int64, error) { return int64(len(g.within(r))), nil }

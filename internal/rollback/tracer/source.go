@@ -85,6 +85,12 @@ func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.
 	return s.set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
 }
 
+func (s *source) PrefetchRecords(versions []hlc.Timestamp) {
+	var w store.Wave
+	w.ToSkim(s.Group, versions)
+	w.Read()
+}
+
 func (s *source) Decisions(r store.Range) iter.Seq2[trace.Decision, error] {
 	return func(yield func(trace.Decision, error) bool) {
 		if s.pass == nil || r.UpTo <= hlc.Timestamp(s.targets.GetCut()) {

@@ -1,8 +1,11 @@
 package column
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/direct"
 )
 
@@ -15,6 +18,15 @@ func (s *segment) prefetch(offset, end int64) {
 		s.remote.Prefetch(offset, min(end, s.Size))
 	} else if s.isWritten(offset) { // one with nothing written has no file yet, which a read would take for damage
 		_ = s.withFile(func(file vfs.File) error { return file.Prefetch(offset, end-offset) })
+	}
+}
+
+// Expect has the system start to read the blocks on this disk that hold some versions, for a cursor that will jump to them. It sorts the versions.
+func (c *Column) Expect(versions []hlc.Timestamp) {
+	slices.Sort(versions)
+	local, _ := slices.BinarySearch(versions, c.LocalFrom())
+	for _, r := range c.runsOf(versions[local:], nil) {
+		r.seg.prefetch(r.offset, r.end)
 	}
 }
 

@@ -59,7 +59,7 @@ func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*pa
 	*last = run{left: changes, until: max(2*last.windows, firstLook)}
 	windows := d.groups.costOfWindows(changes, perWindow)
 	// A search begins at the targets every time, so it will cost no less than the last one, or than the damage known.
-	damage := int64(d.seen.Targets + d.seen.AfterCut + d.seen.Derived)
+	damage := versionsPerDamage * int64(d.seen.Targets+d.seen.AfterCut+d.seen.Derived)
 	expected := d.groups.leastCostOfSearch(damage, d.roundBytes, d.cutOfHashes())
 	least := max(d.searchCost, d.lastSearch.Load(), expected)
 	// One that gives up has then added half to the cost. But it gets twice what the damage known would take, if that is less than windows.

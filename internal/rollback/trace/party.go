@@ -57,8 +57,8 @@ var (
 const (
 	// A log with no room is forgotten as it is heard, so it stays within mostAhead entries of the slowest group.
 	mostAhead = 8
-	// The time between entries is a part in entriesPerWork of the longest work under way, up to longestGap.
-	entriesPerWork, longestGap = 4, 200 * time.Millisecond
+	// The time between entries is a part in entriesPerWork of the longest work under way, up to longestGap. After a small one, shortWork is not counted.
+	entriesPerWork, longestGap, shortWork = 4, 200 * time.Millisecond, 500 * time.Millisecond
 )
 
 func (d *Driver) newParty(r store.Range, allowance int64) *party {
@@ -206,6 +206,9 @@ func (p *party) grow(atRest bool) bool {
 		if m.reply == nil {
 			longest = max(longest, now.Sub(m.pushedAt))
 		}
+	}
+	if e.given == nil { // it may be a hop of a chain
+		longest -= shortWork
 	}
 	p.nextEntry = now.Add(max(p.groups.timeToTell(e.bytes), min(longest/entriesPerWork, longestGap)))
 	return true

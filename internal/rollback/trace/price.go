@@ -19,6 +19,9 @@ const (
 	// Every node decodes every tainted version, and so many cost 1. So do so many bytes that the driver sends, at 200 MB a second.
 	decodedPerCost, bytesPerCost = 4, 80
 
+	// A search names about so many versions for each target and derived record.
+	versionsPerDamage = 2
+
 	// A window's declared reads go into the driver and out again. They take usualReadBytes a change, and forwardedPerCost changes' cost 1.
 	usualReadBytes, forwardedPerCost = 16, 2
 	// These are the fewest turns that are usual.

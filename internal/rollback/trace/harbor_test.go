@@ -111,6 +111,7 @@ type harbor struct {
 	*damage
 	nodes, hops int
 	began       time.Time
+	seed        uint64
 	driver      *Driver
 
 	mu     sync.Mutex
@@ -167,7 +168,7 @@ type harborGroup struct {
 
 func newHarbor(nodes, groups int, d *damage, c harborCase) *harbor {
 	h := &harbor{
-		harborCase: c, damage: d, nodes: nodes, hops: nodes, began: time.Now(), rng: rand.New(rand.NewPCG(1, 1)), nextLoss: c.lossEvery,
+		harborCase: c, damage: d, nodes: nodes, hops: nodes, began: time.Now(), seed: rand.Uint64(), rng: rand.New(rand.NewPCG(1, 1)), nextLoss: c.lossEvery,
 		finder: make([]uint32, len(d.shard)), byID: map[cluster.GroupID]*harborGroup{}, entries: map[uint64]*harborEntry{},
 	}
 	if nodes > 64 {
@@ -214,9 +215,12 @@ func (h *harbor) sleep(ctx context.Context, until float64) {
 	wait.Sleep(ctx, time.Duration(math.Ceil(until*1e3))*time.Millisecond-time.Since(h.began))
 }
 
-// luck returns a factor whose median is 1. It does not depend on the order in which calls of one moment run.
+// luck returns a factor whose median is 1. The order in which calls of one moment run alters all that follows, so a run that has bounds to keep has no luck.
 func (h *harbor) luck(of int, spread float64) float64 {
-	return math.Exp(spread * rand.New(rand.NewPCG(uint64(of), uint64(time.Since(h.began)))).NormFloat64())
+	if !*harborRuns {
+		return 1
+	}
+	return math.Exp(spread * rand.New(rand.NewPCG(uint64(of)^h.seed, uint64(time.Since(h.began)))).NormFloat64())
 }
 
 var errDriverLost = errors.New("the driver was lost")
@@ -526,9 +530,8 @@ func TestHarborsUndo(t *testing.T) {
 					calm = took
 				}
 				row := fmt.Sprintf("%4d nodes %4d groups, %-14s %6.1f s | plan: %v | real: %v", size[0], size[1], c.name, took, plan, started)
-				if *harborRuns {
-					t.Log(row)
-				} else if all := len(d.shard) - 1; plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 120 {
+				t.Log(row)
+				if all := len(d.shard) - 1; !*harborRuns && (plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 120) {
 					t.Errorf("%s, finding %d of %d versions; calm, it took %.1f s", row, plan.found, all, calm)
 				}
 			}

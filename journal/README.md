@@ -14,6 +14,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [lingering-parts](lingering-parts.md) | Fewer syncs for jobs on many nodes |
 | [transports](transports.md) | Our own servers for gRPC and plain HTTP calls |
 | [witnesses](witnesses.md) | A read in one round trip, with no lease |
+| [shedding](shedding.md) | Crowds at one key, refusing single calls, and cheap pages beside costly ones |
 | [single-calls](single-calls.md) | Stock callers under load: the hottest key, the second hop, and Python's routes |
 | [interfaces](interfaces.md) | Single edits on busy keys, and the gaps between interfaces |
 | [scheduler](scheduler.md) | One queue for all work that can wait, and one thread a core |

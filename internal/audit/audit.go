@@ -77,7 +77,8 @@ type inquiry struct {
 	layout  *cluster.Layout
 	groups  []cluster.GroupID
 	// cut is set while the page's own cut awaits its witnesses.
-	cut *route.TentativeCut
+	cut   *route.TentativeCut
+	place *standing
 }
 
 func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry {
@@ -112,26 +113,27 @@ func sizeOf(limit uint32) pageSize {
 
 // Page returns the next page of an audit.
 func (a *Audits) Page(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
-	done, err := a.budget.BeginPage(ctx, by.Caller())
-	if err != nil {
+	place := &standing{budget: a.budget, caller: by.Caller(), ticket: by.Ticket}
+	defer place.leave()
+	if err := place.asCheap(ctx); err != nil {
 		return nil, err
 	}
-	defer done()
 	for {
 		before := bearingsIn(a.router.Layout())
-		page, err := route.Replan(func() (*recantpb.AuditResponse, error) { return a.nextPage(ctx, by, req) })
+		page, err := route.Replan(func() (*recantpb.AuditResponse, error) { return a.nextPage(ctx, by, req, place) })
 		if err != nil || bearingsIn(a.router.Layout()) == before { // or else its cursor's are not true
 			return page, err
 		}
 	}
 }
 
-func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.AuditRequest) (*recantpb.AuditResponse, error) {
+func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.AuditRequest, place *standing) (*recantpb.AuditResponse, error) {
 	queryBytes, err := queryOf(req).MarshalVT()
 	if err != nil {
 		return nil, err
 	}
 	q := a.inquire(by, req)
+	q.place = place
 	position, ends, err := q.start(ctx, by.After, queryBytes, q.tentativeNow)
 	if err != nil {
 		return nil, err
@@ -139,7 +141,9 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 	if req.Cursor != "" && q.size() == largePage {
 		ctx = route.Patiently(ctx)
 	}
-	q.listing = budget.ListingOf(string(queryBytes), uint64(position.AsOf))
+	if q.listing = budget.ListingOf(string(queryBytes), uint64(position.AsOf)); req.Cursor == "" {
+		q.listing = q.listing.FirstPage()
+	}
 	p, err := q.confirmedPage(ctx, &position, ends)
 	if err != nil {
 		return nil, err
@@ -171,11 +175,17 @@ func (a *Audits) nextPage(ctx context.Context, by records.Author, req *recantpb.
 func (q inquiry) page(ctx context.Context, position cursor.Cursor, ends pageEnds) (_ page, err error) {
 	var matches []match
 	limit, more := int(q.req.Limit), len(ends) > 0
-	if more {
+	if q.size() == largePage && (more || len(q.req.Keys) > mostSmallPageRows) {
+		err = q.place.asLarge(ctx, q.listing, 0)
+	}
+	if more && err == nil {
 		matches, _, err = q.search(ctx, position, search{upTo: ends[0], limit: limit, withRows: true})
 	}
 	if err == nil && len(matches) < limit {
 		matches, more, err = q.search(ctx, position, search{upTo: position.AsOf, limit: limit})
+	}
+	if err == nil && len(matches) > mostSmallPageRows {
+		err = q.place.asLarge(ctx, q.listing, len(matches))
 	}
 	if err != nil {
 		return page{}, err

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -49,13 +50,33 @@ func (rs *races) last(key string, within time.Duration) (*atomic.Pointer[race], 
 	return slot, race{hash: hash}, false
 }
 
-// noteProposal hurries one that has judged a race for a contested key.
-func (rs *races) noteProposal(p *replica.Proposal, writes []*recantpb.Write, results []*recantpb.WriteResult) {
+// noteRaces hurries a proposal that has judged a race for a contested key. If its one write has lost, and must
+// stand in line for that answer, the result waits for its turn.
+func (s *Records) noteRaces(p *replica.Proposal, req *wire.Writes, results []*recantpb.WriteResult) (inLine func(context.Context)) {
 	for i, result := range results {
-		if key := writes[i].Key; result.Version != 0 && rs.noteSave(key, p.Settled()) || lostRace(result) && rs.noteLoss(key) {
+		switch write := req.Writes[i]; {
+		case result.Version != 0:
+			if s.losers.has(write.Key) {
+				s.judged.contest(write.Key, p.Settled())
+				s.losers.noteSave(write.Key)
+				p.Hurry()
+			} else if s.judged.noteSave(write.Key, p.Settled()) {
+				p.Hurry()
+			}
+		case lostRace(result) && s.judged.noteLoss(write.Key):
 			p.Hurry()
+			if len(req.Writes) == 1 && req.Transactions == nil && write.IfVersion != 0 && write.Turn == 0 {
+				inLine = s.losers.join(write.Key)
+			}
 		}
 	}
+	return inLine
+}
+
+// contest is noteSave for a key that is known to be contested.
+func (rs *races) contest(key string, saved <-chan struct{}) {
+	slot, r, _ := rs.last(key, contestedFor)
+	slot.Store(&race{r.hash, time.Now(), true, saved})
 }
 
 // noteLoss reports whether the key is contested.
@@ -79,10 +100,10 @@ func (rs *races) isContested(key string) bool {
 	return r.again
 }
 
-// isReread reports whether a read of a contested key is likely to be followed by a save.
+// isReread reports whether a read is likely to be a loser's, and so to be followed by a save.
 func (rs *races) isReread(key string) bool {
-	_, r, _ := rs.last(key, rereadWithin)
-	return r.again
+	_, _, recent := rs.last(key, rereadWithin)
+	return recent
 }
 
 // awaitSave lets a contested key's save commit, as one that is built on the version before it would be lost.

@@ -74,6 +74,7 @@ type Records struct {
 	marker Marker
 	// judged has the races that this node has decided, and told those that its callers have lost.
 	judged, told races
+	losers       losers
 }
 
 // New registers the record methods with a router.

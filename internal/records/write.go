@@ -333,7 +333,12 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 		return writeRest{}, err
 	}
 	if !req.Bulk {
-		s.judged.noteProposal(proposal, req.Writes, resp.Results)
+		if inLine := s.noteRaces(proposal, req, resp.Results); inLine != nil {
+			return writeRest{Apart: true, Run: func() (*recantpb.WriteResponse, error) {
+				inLine(ctx)
+				return resp, proposal.Wait(ctx)
+			}}, nil
+		}
 	}
 	if settled != nil {
 		return s.awaitSettled(ctx, r, proposal, settled, resp), nil

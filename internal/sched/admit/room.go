@@ -89,6 +89,20 @@ func (t *Ticket) Reserve(ctx context.Context, inHand, most int) error {
 	return t.HoldRows(int64(most))
 }
 
+// WhileWaiting holds only inHand bytes of rows during a wait, or those who wait would fill their caller's share with guesses.
+func (t *Ticket) WhileWaiting(inHand int, wait func() error) error {
+	if t == nil {
+		return wait()
+	}
+	held := t.rowBytes
+	t.EndRead()
+	t.keepRows(int64(inHand))
+	if err := wait(); err != nil {
+		return err
+	}
+	return t.HoldRows(held)
+}
+
 // HoldReply counts a reply of rows at its true size. Only reads have such replies, so one that does
 // not fit can be dropped, before encoding multiplies it.
 func (t *Ticket) HoldReply(reply any) error {

@@ -21,7 +21,7 @@ type testNode struct {
 
 func simulated(cores int) *testNode {
 	n, began := &testNode{Budget: New(cores), freed: sync.NewCond(new(sync.Mutex))}, time.Now()
-	n.machine = machine{func() bool { return false }, n.awaitIdle, func() threadUsage { return threadUsage{cpu: time.Since(began)} }}
+	n.machine = machine{spare: func() bool { return false }, awaitIdle: n.awaitIdle, usage: func() threadUsage { return threadUsage{cpu: time.Since(began)} }}
 	return n
 }
 

@@ -19,11 +19,12 @@ type Job struct {
 	callBegan time.Time
 
 	// These belong to the present turn, and are under the budget's lock.
-	class                   Class
-	caller, person, listing *account
-	reserved                bool // its class's reserve pays
-	queued                  time.Time
-	length                  time.Duration
+	class          Class
+	caller, person *account
+	listing        *listing
+	reserved       bool // its class's reserve pays
+	queued         time.Time
+	length         time.Duration
 
 	began time.Time // zero between turns
 	from  threadUsage
@@ -46,7 +47,19 @@ type Listing uint64
 func ListingOf(question string, asOf uint64) Listing {
 	h := fnv.New64a()
 	_, _ = h.Write([]byte(question)) // it cannot fail
-	return max(Listing(h.Sum64()^asOf), 1)
+	return max(Listing(h.Sum64()^asOf)&^firstPage, 1)
+}
+
+const firstPage Listing = 1 << 63
+
+// FirstPage returns the listing that has only this one's first page.
+func (l Listing) FirstPage() Listing { return l | firstPage }
+
+func (l Listing) queryCost() time.Duration {
+	if l&firstPage != 0 {
+		return firstPageCost
+	}
+	return queryCost
 }
 
 // StartPage returns a job for a part of a page. It runs as a Query while its listing has cost this

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// queryCost is the CPU time on one node after which a listing is no longer a Query. It is about
-	// two pages of a thousand rows.
-	queryCost = 20 * time.Millisecond
+	// queryCost is the CPU time on one node after which a listing is costly, and no longer a Query. A first page stays
+	// one for firstPageCost, which is enough for the most rows that it can have.
+	queryCost, firstPageCost = 20 * time.Millisecond, 100 * time.Millisecond
 	// accountLife is how long past use is remembered once it has stopped. So a person who reads each
 	// page before asking for the next starts afresh.
 	accountLife = time.Second
@@ -36,19 +36,28 @@ func HolderOf(caller string) string {
 // ledger is the CPU time that callers, people and listings have had lately. It is under the budget's lock.
 type ledger struct {
 	callers, people map[accountKey]*account
-	listings        map[listingKey]*account
-	// listingsAtWork counts each caller's listings that have a job that waits or runs.
-	listingsAtWork map[string]int
-	swept          time.Time
+	listings        map[listingKey]*listing
+	// atWork counts each caller's cheap listings that have a job that waits or runs, and its costly ones.
+	atWork map[lineKey]int
+	swept  time.Time
+}
+
+// listing is what a question has had.
+type listing struct {
+	account
+	// costly is what it is counted as. heavy says that it will be, as a large page of it has begun.
+	costly, heavy bool
 }
 
 type accountKey struct {
 	class Class
 	lane  Lane
+	// A person's costly listings have an account of their own, so that cheap ones take turns with all of them together.
+	costly bool
 }
 
 func callerKey(class Class, lane Lane) accountKey {
-	return accountKey{class, Lane{HolderOf(lane.Caller), lane.Reads}}
+	return accountKey{class: class, lane: Lane{HolderOf(lane.Caller), lane.Reads}}
 }
 
 type listingKey struct {
@@ -58,7 +67,7 @@ type listingKey struct {
 
 func newLedger() ledger {
 	return ledger{
-		callers: map[accountKey]*account{}, people: map[accountKey]*account{}, listings: map[listingKey]*account{}, listingsAtWork: map[string]int{},
+		callers: map[accountKey]*account{}, people: map[accountKey]*account{}, listings: map[listingKey]*listing{}, atWork: map[lineKey]int{},
 	}
 }
 
@@ -68,38 +77,55 @@ func (l *ledger) open(j *Job, classes *[classCount]class, now time.Time) {
 		l.swept = now
 		sweep(l.callers, now)
 		sweep(l.people, now)
-		sweep(l.listings, now)
+		maps.DeleteFunc(l.listings, func(_ listingKey, q *listing) bool { return q.stale(now) })
 	}
 	if j.listingID != 0 {
-		j.listing = join(l.listings, listingKey{j.lane.Caller, j.listingID}, 0)
-		if j.listing.jobs == 1 {
-			l.listingsAtWork[j.lane.Caller]++
-		}
-		if j.listing.used < queryCost {
-			j.class = Query
-		} else {
+		q := l.listing(j.lane.Caller, j.listingID, now)
+		l.count(j.lane.Caller, q, 1)
+		if j.listing, j.class = q, Query; q.used >= j.listingID.queryCost() {
 			j.class = j.costlyClass
 		}
 	}
 	j.caller = join(l.callers, callerKey(j.class, j.lane), classes[j.class].level)
-	j.person = join(l.people, accountKey{j.class, j.lane}, j.caller.level)
+	j.person = join(l.people, accountKey{j.class, j.lane, j.listing != nil && j.listing.costly}, j.caller.level)
+}
+
+func (l *ledger) listing(caller string, id Listing, now time.Time) *listing {
+	q := l.listings[listingKey{caller, id}]
+	if q == nil {
+		q = new(listing)
+		l.listings[listingKey{caller, id}] = q
+	}
+	q.lastUsed = now
+	return q
+}
+
+// count adds to a listing's jobs, and keeps atWork true.
+func (l *ledger) count(caller string, q *listing, jobs int) {
+	note := func(more int) {
+		if key := (lineKey{caller, q.costly}); q.jobs > 0 {
+			if l.atWork[key] += more; l.atWork[key] == 0 {
+				delete(l.atWork, key)
+			}
+		}
+	}
+	note(-1)
+	q.jobs, q.costly = q.jobs+jobs, q.heavy || q.used >= queryCost
+	note(1)
 }
 
 // close ends what open began.
 func (l *ledger) close(j *Job, used time.Duration, now time.Time) {
-	for _, a := range [...]*account{j.caller, j.person, j.listing} {
-		if a != nil {
-			a.used, a.jobs, a.lastUsed = a.used+used, a.jobs-1, now
-		}
+	for _, a := range [...]*account{j.caller, j.person} {
+		a.used, a.jobs, a.lastUsed = a.used+used, a.jobs-1, now
 	}
-	if j.listing != nil && j.listing.jobs == 0 {
-		if l.listingsAtWork[j.lane.Caller]--; l.listingsAtWork[j.lane.Caller] == 0 {
-			delete(l.listingsAtWork, j.lane.Caller)
-		}
+	if q := j.listing; q != nil {
+		q.used, q.lastUsed = q.used+used, now
+		l.count(j.lane.Caller, q, -1)
 	}
 }
 
-func join[K comparable](accounts map[K]*account, key K, level time.Duration) *account {
+func join(accounts map[accountKey]*account, key accountKey, level time.Duration) *account {
 	a := accounts[key]
 	if a == nil {
 		a = &account{}
@@ -110,6 +136,8 @@ func join[K comparable](accounts map[K]*account, key K, level time.Duration) *ac
 	return a
 }
 
-func sweep[K comparable](accounts map[K]*account, now time.Time) {
-	maps.DeleteFunc(accounts, func(_ K, a *account) bool { return a.jobs == 0 && now.Sub(a.lastUsed) > accountLife })
+func sweep(accounts map[accountKey]*account, now time.Time) {
+	maps.DeleteFunc(accounts, func(_ accountKey, a *account) bool { return a.stale(now) })
 }
+
+func (a *account) stale(now time.Time) bool { return a.jobs == 0 && now.Sub(a.lastUsed) > accountLife }

@@ -50,8 +50,8 @@ func TestACallersPagesBeginOnlyAsFastAsTheyEnd(t *testing.T) {
 		b.checkEmpty(t)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if len(b.lines)+len(b.ledger.listingsAtWork) > 0 {
-			t.Errorf("it still has the lines %v and the listings %v", b.lines, b.ledger.listingsAtWork)
+		if len(b.lines)+len(b.ledger.atWork) > 0 {
+			t.Errorf("it still has the lines %v and the listings %v", b.lines, b.ledger.atWork)
 		}
 	})
 }
@@ -116,6 +116,74 @@ func TestAPatientPageIsNotStarvedByItsCallersImpatientOnes(t *testing.T) {
 			time.Sleep(pageLength / 2)
 		}
 		all.Wait()
+		b.checkEmpty(t)
+	})
+}
+
+// The node has time for the cheap pages, and for far fewer large ones than are asked for.
+func TestACheapPageDoesNotWaitForItsCallersCostlyOnes(t *testing.T) {
+	for name, costly := range map[string]func(context.Context, *testNode, Listing){
+		"large": func(ctx context.Context, b *testNode, id Listing) {
+			if done, err := b.BeginLargePage(ctx, "auditor", id); err == nil {
+				b.computeFor(ctx, b.StartPage(id, Export, "auditor"), 8*pageLength)
+				done()
+			}
+		},
+		"slow to find": func(ctx context.Context, b *testNode, id Listing) {
+			if done, err := b.BeginPage(ctx, "auditor"); err == nil {
+				b.computeFor(ctx, b.StartPage(id, Export, "auditor"), 30*pageLength)
+				done()
+			}
+		},
+	} {
+		bubble(t, func(t *testing.T) {
+			b := simulated(1)
+			ctx, cancel := context.WithCancel(t.Context())
+			var all sync.WaitGroup
+			defer all.Wait()
+			defer cancel()
+			for i := range 30 {
+				all.Go(func() { costly(ctx, b, Listing(1000+i).FirstPage()) })
+				time.Sleep(3 * pageLength)
+				began := time.Now()
+				if b.page(ctx, "auditor", Listing(i+1), func() {}); time.Since(began) > 10*pageLength {
+					t.Fatalf("beside %d pages that are %s, a cheap one took %v", i+1, name, time.Since(began))
+				}
+			}
+		})
+	}
+}
+
+func TestALargeFirstPageIsAPersonsToItsEnd(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		b := simulated(1)
+		b.saturate(t.Context())
+		began := time.Now()
+		if b.computeFor(t.Context(), b.StartPage(ListingOf("all", 7).FirstPage(), Export, "ann"), 9*pageLength); time.Since(began) > 15*pageLength {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestShortTurnsOfPagesShareOneWaitForACore(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		b := simulated(1)
+		b.machine.awaitIdle = func() { time.Sleep(2 * longestTurn) }
+		var all sync.WaitGroup
+		began := time.Now()
+		for i := range 100 {
+			all.Go(func() {
+				job := b.StartPage(Listing(i+1), Export, "ann")
+				if job.Step(t.Context()) == nil {
+					b.compute(shortestTurn)
+					job.Pause()
+				}
+			})
+		}
+		if all.Wait(); time.Since(began) > 20*longestTurn {
+			t.Errorf("they took %v", time.Since(began))
+		}
+		time.Sleep(2 * longestTurn)
 		b.checkEmpty(t)
 	})
 }

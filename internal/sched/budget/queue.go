@@ -12,6 +12,8 @@ type class struct {
 	reserve, pace allowance
 	// started counts the turns that have started and not ended.
 	started int
+	// handedOn is the length of a turn that is about to take over from another.
+	handedOn time.Duration
 }
 
 // account is a place in the queue, and the CPU time that it has had lately. It is under the budget's lock.

@@ -20,3 +20,5 @@ func Settle() {}
 func shortenTimeSlices() {}
 
 func keepSeats(int) {}
+
+func queueOnce() { runtime.Gosched() }

@@ -68,6 +68,7 @@ It fails on any wrong answer. A missed time or size limit is only reported.`,
 	flags.StringVar((*string)(&given.Interface), "interface", "", "how people call in the profile desk: grpc, http, client or `all` (default all)")
 	countFlag(flags, &given.Connections, "connections", "the `number` of people's connections in the profile desk (default 1000)")
 	countFlag(flags, &given.JobSessions, "job-sessions", "the most job `chunks` in flight")
+	countFlag(flags, &given.LargeAudits, "large-audits", "the `number` of pages of 2,000 rows that they ask for in a second besides, with the same token")
 	countFlag(flags, &given.Audits, "audits", "the `number` of first pages that auditors ask for in a second (default 20)")
 	flags.IntVar(&given.Exports, "exports", 1, "the `number` of whole-cluster exports that run at once")
 	flags.DurationVar(&given.Duration, "duration", 0, "the least time to measure")

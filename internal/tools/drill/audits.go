@@ -17,6 +17,7 @@ import (
 const (
 	auditsPerSecond = 20
 	firstPageRows   = 100
+	largePageRows   = 2000
 	auditedKeys     = 100
 	// defaultPageRows leaves the size of a page to the client's iterator.
 	defaultPageRows = 0
@@ -149,6 +150,22 @@ func (d *drill) question(n int, r *rand.Rand) check.Query {
 	return q
 }
 
+// largeQuestion asks for the whole history of as many records as a large page has rows.
+func (d *drill) largeQuestion(r *rand.Rand) check.Query {
+	return check.Query{Keys: keyRange(r.IntN(d.Records-largePageRows+1), largePageRows)}
+}
+
+func (d *drill) askFirstPage(c *crew, l *listing, meter *waits, due time.Time) {
+	c.do(func() error {
+		if err := d.read(c.ctx, d.cluster.auditor, l, func(int) bool { return false }); err != nil {
+			return err
+		}
+		meter.add(due)
+		d.log.AddListing(l.of(d.team.me))
+		return nil
+	})
+}
+
 // startAuditors asks for first pages, and runs the exports, until the crew closes.
 func (d *drill) startAuditors(c *crew) {
 	c.Go(func() {
@@ -159,16 +176,17 @@ func (d *drill) startAuditors(c *crew) {
 				l.request.Limit = defaultPageRows
 			}
 			asked++
-			c.do(func() error {
-				if err := d.read(c.ctx, d.cluster.auditor, l, func(int) bool { return false }); err != nil {
-					return err
-				}
-				d.meters.audits.add(due)
-				d.log.AddListing(l.of(d.team.me))
-				return nil
-			})
+			d.askFirstPage(c, l, &d.meters.audits, due)
 		})
 	})
+	if d.LargeAudits > 0 {
+		c.Go(func() {
+			r := d.mix.random()
+			poisson(c.open, r, float64(d.LargeAudits)/float64(d.Parts), func(due time.Time) {
+				d.askFirstPage(c, d.newListing(d.largeQuestion(r), largePageRows), &d.meters.largeAudits, due)
+			})
+		})
+	}
 	d.exports = make([][]*listing, d.portion(d.Exports))
 	for i := range d.exports {
 		c.do(func() error { return d.export(c, &d.exports[i]) })

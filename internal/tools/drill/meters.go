@@ -11,7 +11,7 @@ import (
 
 // meters count the work and time the waits.
 type meters struct {
-	staffSaves, staffReads, chunks, audits waits
+	staffSaves, staffReads, chunks, audits, largeAudits waits
 	// ownSaves count from when a save was sent, which late reads can put after it was due.
 	ownSaves waits
 	// lag is how late a person wakes to save. The cluster has no part in it, so it shows what the
@@ -32,7 +32,7 @@ func newMeters(start time.Time) *meters {
 }
 
 func (m *meters) allWaits() []*waits {
-	return []*waits{&m.staffSaves, &m.staffReads, &m.chunks, &m.audits, &m.lag, &m.ownSaves}
+	return []*waits{&m.staffSaves, &m.staffReads, &m.chunks, &m.audits, &m.lag, &m.ownSaves, &m.largeAudits}
 }
 
 // phase is what the operator is doing.

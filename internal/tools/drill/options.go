@@ -55,6 +55,8 @@ type Options struct {
 	Connections int       `json:"connections,omitzero"`
 	// Audits is how many first pages auditors ask for in a second, or zero for the usual number.
 	Audits int `json:"audits_per_s,omitzero"`
+	// LargeAudits is how many pages of thousands of rows the auditors ask for in a second, besides.
+	LargeAudits int `json:"large_audits_per_s,omitzero"`
 	// Exports is how many whole-cluster exports run at once.
 	Exports int `json:"exports"`
 	// Duration is the least time measured. The run goes on until the bad day is over.
@@ -213,9 +215,9 @@ func (o *Options) pickOwn(n int, r *rand.Rand) int { return o.Part - 1 + o.Parts
 // terms are the options that all parts must agree on. They take the seed from the lead.
 func (o *Options) terms() string {
 	return fmt.Sprintf("parts=%d profile=%s rate=%d peak=%t records=%d bad-changes=%d job-sessions=%d exports=%d duration=%v resolve=%t"+
-		" age=%d history=%d spread=%v interface=%s connections=%d audits=%d past-rollbacks=%d",
+		" age=%d history=%d spread=%v interface=%s connections=%d audits=%d large-audits=%d past-rollbacks=%d",
 		o.Parts, o.workName(), o.Rate, o.Peak, o.Records, o.BadChanges, o.JobSessions, o.Exports, o.Duration, o.Resolve,
-		o.Age, o.History, o.Spread, o.Interface, o.Connections, o.Audits, o.PastRollbacks)
+		o.Age, o.History, o.Spread, o.Interface, o.Connections, o.Audits, o.LargeAudits, o.PastRollbacks)
 }
 
 // Validate says what is wrong with the options, if anything.
@@ -249,6 +251,8 @@ func (o *Options) Validate() error {
 		return errors.New("the rate, the duration and the job sessions must be above zero")
 	case o.Audits < 0 || o.Audits > maxAudits:
 		return fmt.Errorf("the audits must number 1 to %d a second, not %d", maxAudits, o.Audits)
+	case o.LargeAudits < 0 || o.LargeAudits > maxExports:
+		return fmt.Errorf("the large audits must number 0 to %d a second, not %d", maxExports, o.LargeAudits)
 	case o.Exports < 0 || o.Exports > maxExports:
 		return fmt.Errorf("the exports must number 0 to %d, not %d", maxExports, o.Exports)
 	case float64(o.share().harborRate())*o.Duration.Seconds() > maxChanges:

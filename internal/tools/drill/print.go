@@ -29,6 +29,9 @@ func (r *Report) Print(out io.Writer) {
 	line("  staff saves\tmedian %.1f ms; p99 %.1f ms in rollbacks, %.1f ms outside", r.StaffP50MS, r.InRollbacks.P99MS, r.Outside.P99MS)
 	line("  a save's own wait\tmedian %.1f ms; p99 %.1f ms in the worst 10 s", r.OwnSaveP50MS, r.OwnSaveP99MS)
 	line("  the drill's own lag\tp99 %.1f ms in the worst 10 s, which the waits include", r.LagP99MS)
+	if r.LargeAuditP50MS > 0 {
+		line("  large audit pages\tmedian %.1f ms; p99 %.1f ms", r.LargeAuditP50MS, r.LargeAuditP99MS)
+	}
 	line("  undo\t%.2f s: %s reverted, %s edited, %s derived", r.UndoS, thousands(r.Reverted), thousands(r.Conflict), thousands(r.Derived))
 	if r.Plan {
 		line("  of which its plan\t%.2f s", r.PlanS)

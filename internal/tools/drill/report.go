@@ -43,11 +43,13 @@ type Report struct {
 	OwnSaveP50MS float64 `json:"staff_own_p50_ms"`
 	OwnSaveP99MS float64 `json:"staff_own_p99_ms"`
 	// LagP99MS is how late the drill itself was in sending the staff's saves. Their waits include it.
-	LagP99MS       float64 `json:"drill_lag_p99_ms"`
-	ChunkP99MS     float64 `json:"job_chunk_p99_ms"`
-	AuditP50MS     float64 `json:"audit_p50_ms"`
-	AuditP99MS     float64 `json:"audit_p99_ms"`
-	ExportRowsPerS float64 `json:"export_rows_per_s"`
+	LagP99MS        float64 `json:"drill_lag_p99_ms"`
+	ChunkP99MS      float64 `json:"job_chunk_p99_ms"`
+	AuditP50MS      float64 `json:"audit_p50_ms"`
+	AuditP99MS      float64 `json:"audit_p99_ms"`
+	ExportRowsPerS  float64 `json:"export_rows_per_s"`
+	LargeAuditP50MS float64 `json:"large_audit_p50_ms,omitzero"`
+	LargeAuditP99MS float64 `json:"large_audit_p99_ms,omitzero"`
 	// Outside is the time with neither a rollback nor a merge.
 	InRollbacks StaffWaits `json:"staff_in_rollbacks"`
 	InMerge     StaffWaits `json:"staff_in_merge,omitzero"`
@@ -191,6 +193,7 @@ func (r *Report) concludeWaits(m *meters, series []counters) {
 	r.StaffP50MS, r.StaffP99MS, r.StaffReadP99MS = saves.all().quantileMS(0.5), saves.worstP99MS(), reads.worstP99MS()
 	r.StaffReadP50MS, r.AuditP50MS = reads.all().quantileMS(0.5), m.audits.all().quantileMS(0.5)
 	r.ChunkP99MS, r.AuditP99MS = m.chunks.all().quantileMS(0.99), m.audits.all().quantileMS(0.99)
+	r.LargeAuditP50MS, r.LargeAuditP99MS = m.largeAudits.all().quantileMS(0.5), m.largeAudits.all().quantileMS(0.99)
 	r.OwnSaveP50MS, r.OwnSaveP99MS, r.LagP99MS = m.ownSaves.all().quantileMS(0.5), m.ownSaves.worstP99MS(), m.lag.worstP99MS()
 	in := func(p phase) StaffWaits { return staffWaits(&saves.Phases[p], &reads.Phases[p]) }
 	r.InRollbacks, r.InMerge, r.Outside = in(rollingBack), in(merging), in(idle)

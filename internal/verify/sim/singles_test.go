@@ -132,3 +132,32 @@ func TestAReadOfAContestedKeyWaitsForTheSaveInFlight(t *testing.T) {
 		}
 	})
 }
+
+// If all the losers were told at once, each save would cost a try of every racer who is left: about 5,000 in all.
+func TestACrowdAtOneKeyCostsAFewTriesForEachSave(t *testing.T) {
+	const key, crowd = "contested", 99
+	sh := oneGroup(3)
+	sh.latency = 100 * time.Microsecond
+	runScenario(t, sh, func(s *scenario) {
+		time.Sleep(2 * time.Second)
+		var tries atomic.Int64
+		var racers sync.WaitGroup
+		var c stockCaller
+		for _, via := range s.machines {
+			c = s.stockCaller(via)
+			defer c.Close()
+			for range crowd / len(s.machines) {
+				racer := c
+				racers.Go(func() {
+					for tries.Add(1); racer.add(key) == 0; {
+						tries.Add(1)
+					}
+				})
+			}
+		}
+		racers.Wait()
+		if count, _, _ := c.read(key); count != crowd || tries.Load() > 8*crowd {
+			t.Errorf("%d saves took %d tries", count, tries.Load())
+		}
+	})
+}

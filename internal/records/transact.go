@@ -144,7 +144,7 @@ func (j *judge) refusalOf(t *recantpb.TransactRequest, all *weighed) (*recantpb.
 	}
 	breach, err := j.gate.AdmitEach(len(t.Writes), func(i int) gate.Proposal { return j.proposalOf(t.Writes[i], all.members[i].delta) })
 	if breach != nil {
-		breach.Key = breach.Breach.Key
+		breach = breach.ForKey(breach.Breach.Key)
 	}
 	return breach, err
 }

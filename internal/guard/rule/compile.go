@@ -150,8 +150,8 @@ func (c *compiler) digitsOf(x ast.Expr, negative bool) string {
 }
 
 var variables = map[string]node{
-	"before":      {anyJSON, func(e *Evaluator) value { return e.decode(e.change.Before) }},
-	"after":       {anyJSON, func(e *Evaluator) value { return e.decode(e.change.After) }},
+	"before":      {anyJSON, func(e *Evaluator) value { return e.record(e.change.Before) }},
+	"after":       {anyJSON, func(e *Evaluator) value { return e.record(e.change.After) }},
 	"key":         {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.Key)) }},
 	"actor":       {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.Actor)) }},
 	"run":         {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.Run)) }},

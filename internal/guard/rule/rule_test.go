@@ -33,6 +33,9 @@ func TestTheRatioOfAPremium(t *testing.T) {
 		{`{"premium":100}`, `{"premium":"150"}`, "<= does not work on a string and a number"},
 		{`{"premium":100}`, `{"premium":null}`, "<= does not work on null and a number"},
 		{`{"premium":100}`, `{"other":1}`, "there is no after.premium"},
+		{`{"premium":100}`, `null`, "whole value is null"},
+		{`null`, `{"premium":100}`, "whole value is null"},
+		{`null`, ``, ""},
 		{`{"premium":100}`, `[1]`, "after is not a map"},
 		{`{"premium":100}`, `{"premium":1e999999999}`, "too large"},
 	} {

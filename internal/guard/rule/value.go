@@ -69,11 +69,20 @@ var (
 	errTooCostly  = failure("it takes too long on so large a value")
 )
 
-// decode takes compact JSON. None is null.
-func (e *Evaluator) decode(doc []byte) value {
+var errNullRecord = failure("the record's whole value is null, which a rule could not tell from no record")
+
+// record is null only if the record is absent.
+func (e *Evaluator) record(doc []byte) value {
 	if len(doc) == 0 {
 		return value{kind: null}
+	} else if doc[0] == 'n' {
+		return errNullRecord
 	}
+	return e.decode(doc)
+}
+
+// decode takes compact JSON.
+func (e *Evaluator) decode(doc []byte) value {
 	switch doc[0] {
 	case 'n':
 		return value{kind: null}

@@ -22,6 +22,8 @@ type Transaction struct {
 	Run, Reason string
 	// Resolves is as in [Write], for all the writes. Linked conflicts can only be settled in one transaction.
 	Resolves string
+	// IfClean is as in [Write], for all the writes and the checks.
+	IfClean bool
 	// IdempotencyKey is as in [Write].
 	IdempotencyKey string
 }
@@ -58,7 +60,7 @@ func (c *Client) CommitEach(ctx context.Context, transactions []Transaction) []C
 		it.transaction, it.message.Key, it.bytes, it.keyed = m, m.LeastKey(), m.SizeVT(), t.IdempotencyKey != ""
 		all[i], count = i, count+it.count()
 		b.alone = b.alone || c.mayDeclareFuture(t.Writes) || c.mayDeclareFuture([]Write{t.declared()}) ||
-			t.Resolves != "" || slices.ContainsFunc(t.Writes, resolves) || c.routes.Load().spansGroups(m)
+			t.Resolves != "" || t.IfClean || slices.ContainsFunc(t.Writes, waitsForOthers) || c.routes.Load().spansGroups(m)
 	}
 	b.lane = laneFor(count)
 	b.applyWave(ctx, all)
@@ -99,7 +101,7 @@ func transactionMessages(transactions []Transaction, actor string) []*recantpb.T
 		var shared recantpb.Write
 		new(t.declared()).fill(&shared, "", &refs)
 		m.Checks, m.Reads, m.Scans, m.ReadSets = refs.take(t.Checks), shared.Reads, shared.Scans, shared.ReadSets
-		m.Resolves = t.Resolves
+		m.Resolves, m.IfClean = t.Resolves, t.IfClean
 		m.Run, m.Reason, m.IdempotencyKey, messages[i] = t.Run, t.Reason, keys.at(i, t.IdempotencyKey), m
 	}
 	return messages

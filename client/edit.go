@@ -55,6 +55,8 @@ type Editor struct {
 	Run, Reason string
 	// Resolves is as in [Write], for each save.
 	Resolves string
+	// IfClean makes a save fail with CodeMarked if a record that the run has read had OpenConflicts then, or has now.
+	IfClean bool
 
 	client   *Client
 	ctx      context.Context
@@ -114,9 +116,12 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 		_, err := present(Record{Key: key})
 		return 0, err
 	}
+	if e.IfClean && e.read.marked != nil {
+		return 0, e.read.marked
+	}
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
-	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves}
+	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves, IfClean: e.IfClean}
 	w.ReadSets = slices.Concat(e.read.sets, e.read.wholeReadOf(w))
 	version, err := e.send(w)
 	if err == nil {

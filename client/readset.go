@@ -18,7 +18,7 @@ type ReadSet string
 func ReadSetOf(records ...Record) ReadSet {
 	messages := make([]*recantpb.Record, len(records))
 	for i, record := range records {
-		messages[i] = &recantpb.Record{Key: record.Key, Version: uint64(record.Version), Value: record.Value, Partial: record.Partial}
+		messages[i] = &recantpb.Record{Key: record.Key, Version: uint64(record.Version), Value: record.Value, Partial: record.Partial, OpenConflicts: record.OpenConflicts}
 	}
 	return ReadSet(readset.OfRecords(messages))
 }
@@ -29,7 +29,8 @@ func (s Snapshot) ReadSet() ReadSet {
 		return ReadSetOf(s.Records...)
 	}
 	inPart := slices.ContainsFunc(s.Records, func(r Record) bool { return r.Partial })
-	return ReadSet(readset.OfPage(s.Range.proto(), inPart))
+	withConflicts := slices.ContainsFunc(s.Records, func(r Record) bool { return len(r.OpenConflicts) > 0 })
+	return ReadSet(readset.OfPage(s.Range.proto(), inPart, withConflicts))
 }
 
 // ScanRange is a declared scan. It reads, for each key in its range, the version that was current

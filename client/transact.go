@@ -49,6 +49,8 @@ type Tx struct {
 	Run, Reason string
 	// Resolves is as in [Transaction].
 	Resolves string
+	// IfClean is as in [Editor].
+	IfClean bool
 
 	// reader notes the reads. It takes only plain turns, as the others come with records that may never commit.
 	reader *Editor
@@ -93,7 +95,10 @@ func (tx *Tx) commit() (Committed, error) {
 		return Committed{}, errNestedRun
 	}
 	read := &tx.reader.read
-	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves}
+	if tx.IfClean && read.marked != nil {
+		return Committed{}, read.marked
+	}
+	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves, IfClean: tx.IfClean}
 	for _, key := range slices.Sorted(maps.Keys(read.keys)) {
 		if _, saves := tx.saved[key]; !saves {
 			t.Checks = append(t.Checks, Ref{key, read.keys[key].version})
@@ -161,6 +166,7 @@ func (tx *Tx) load(keys ...string) ([]Record, error) {
 		}
 		for _, record := range found {
 			tx.reader.read.noteState(record)
+			tx.reader.read.noteMark(record)
 			tx.seen[record.Key] = record
 		}
 	}

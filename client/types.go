@@ -117,6 +117,8 @@ type Write struct {
 	Unconditional bool
 	// IfChanged makes the write fail with CodeUnchanged, and add no version, if the value would stay the same.
 	IfChanged bool
+	// IfClean makes the write fail with CodeMarked if its record or one in Reads has OpenConflicts, or one in ReadSets had when it was read.
+	IfClean bool
 	// IfNew makes a put that only creates fail with CodeVersionMismatch if the record was deleted.
 	IfNew bool
 	// Reads are the versions of other records that the change was built on. A rollback of one of
@@ -162,6 +164,7 @@ const (
 	CodeUnchanged       = recantpb.Code_CODE_UNCHANGED
 	CodeVersionMismatch = recantpb.Code_CODE_VERSION_MISMATCH
 	CodeGuardViolated   = recantpb.Code_CODE_GUARD_VIOLATED
+	CodeMarked          = recantpb.Code_CODE_MARKED
 	CodeTooLarge        = recantpb.Code_CODE_TOO_LARGE
 	CodeOverloaded      = recantpb.Code_CODE_OVERLOADED
 	CodeUnavailable     = recantpb.Code_CODE_UNAVAILABLE

@@ -30,7 +30,7 @@ func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) 
 		return 0, errNestedRun
 	}
 	if cmp.Or(w.Op, OpPut) != OpPut || w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IfNew || w.IdempotencyKey != "" || w.Resolves != "" {
-		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason and Actor")
+		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason, Actor and IfClean")
 	}
 	// The write can outlive this call, so it shares no memory with the caller.
 	w.Op, w.Actor, w.Reads = OpPut, cmp.Or(w.Actor, actorOf(ctx)), slices.Clone(w.Reads)

@@ -23,6 +23,8 @@ type view struct {
 	moments map[Version]bool
 	// listed has each key of a list with the list's moment.
 	listed map[Ref]bool
+	// marked tells of the first record that came with OpenConflicts.
+	marked *Error
 }
 
 // keyState is a key as a run first read it, or as an edit's last save left it.
@@ -55,6 +57,7 @@ func (k keyState) is(record Record) bool {
 func (v *view) addRecords(records []Record, present bool) {
 	for _, record := range records {
 		v.addRef(record.Ref())
+		v.noteMark(record)
 		if v.noteExtent(record); present {
 			v.noteState(record)
 		}
@@ -63,9 +66,16 @@ func (v *view) addRecords(records []Record, present bool) {
 
 // addRow notes a record that was shown in a list of some moment.
 func (v *view) addRow(row Record, moment Version) {
+	v.noteMark(row)
 	if v.noteExtent(row); v.moments[moment] {
 		v.noteState(row)
 		v.listed[Ref{row.Key, moment}] = true
+	}
+}
+
+func (v *view) noteMark(record Record) {
+	if v.marked == nil && len(record.OpenConflicts) > 0 {
+		v.marked = recantpb.Errorf(CodeMarked, "%q was marked by rollback %s when it was read, so that value may be wrong", record.Key, record.OpenConflicts[0]).ForKey(record.Key)
 	}
 }
 

@@ -135,7 +135,7 @@ func (w *Write) fill(m *recantpb.Write, actor string, refs *refRoom) {
 	m.Op, m.Key, m.Value, m.IdempotencyKey = w.Op, w.Key, w.Value, []byte(w.IdempotencyKey)
 	m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
 	m.IfNew, m.Run, m.Reason, m.Actor = w.IfNew, w.Run, w.Reason, cmp.Or(w.Actor, actor)
-	m.Reads, m.Resolves = refs.take(w.Reads), w.Resolves
+	m.Reads, m.Resolves, m.IfClean = refs.take(w.Reads), w.Resolves, w.IfClean
 	for _, scan := range w.Scans {
 		m.Scans = append(m.Scans, scan.proto())
 	}
@@ -204,12 +204,12 @@ type batch struct {
 func (c *Client) newBatch(which lane, writes []Write, actor string) batch {
 	return batch{
 		client: c, lane: which, items: itemsOf(writes, actor), results: make([]Result, len(writes)), retry: c.newRetrier(),
-		alone: c.mayDeclareFuture(writes) || slices.ContainsFunc(writes, resolves),
+		alone: c.mayDeclareFuture(writes) || slices.ContainsFunc(writes, waitsForOthers),
 	}
 }
 
-// resolves reports whether a write waits for a rollback's trace, and so for every shard.
-func resolves(w Write) bool { return w.Resolves != "" }
+// waitsForOthers reports whether a write waits for other shards: for a rollback's trace, or for their marks.
+func waitsForOthers(w Write) bool { return w.Resolves != "" || w.IfClean }
 
 func (b *batch) applyWave(ctx context.Context, wave []int) {
 	for len(wave) > 0 {
@@ -351,7 +351,7 @@ func (b *batch) attempt(ctx context.Context, todo []int) (again []int) {
 
 // remembered reports whether a rejection is one that a leader gives to every attempt at a write.
 func remembered(e *Error) bool {
-	return e.Code == CodeExists || e.Code == CodeNotFound || e.Code == CodeUnchanged || e.Code == CodeActorSuspended || e.Code == CodeGuardViolated
+	return e.Code == CodeExists || e.Code == CodeNotFound || e.Code == CodeUnchanged || e.Code == CodeActorSuspended || e.Code == CodeGuardViolated || e.Code == CodeMarked
 }
 
 func (b *batch) fail(ctx context.Context, i int, e *Error) {

@@ -1204,7 +1204,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, guard_violated, too_large, overloaded, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, unauthenticated, forbidden, actor_suspended, not_found, exists, unchanged, version_mismatch, guard_violated, marked, too_large, overloaded, unavailable, outcome_unknown]}
         message: {type: string}
         retry_after_ms: {type: integer, format: int64}
         key: {type: string, description: "In a transaction, the key whose write or check was refused."}
@@ -1291,6 +1291,7 @@ components:
         if_version: {$ref: "#/components/schemas/Version"}
         overwrite: {type: boolean}
         if_changed: {type: boolean}
+        if_clean: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
@@ -1306,6 +1307,7 @@ components:
         if_version: {$ref: "#/components/schemas/Version"}
         unconditional: {type: boolean}
         if_changed: {type: boolean}
+        if_clean: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
@@ -1319,6 +1321,7 @@ components:
         if_version: {$ref: "#/components/schemas/Version"}
         overwrite: {type: boolean}
         if_changed: {type: boolean}
+        if_clean: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
@@ -1337,6 +1340,7 @@ components:
         overwrite: {type: boolean}
         unconditional: {type: boolean}
         if_changed: {type: boolean}
+        if_clean: {type: boolean}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}, description: "What the write was built on."}
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}, description: "The scans that the write was built on."}
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}, description: "What they stand for counts as declared."}
@@ -1356,6 +1360,7 @@ components:
       properties:
         writes: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Write"}}
         checks: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Check"}}
+        if_clean: {type: boolean}
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}}
         reads: {type: array, items: {$ref: "#/components/schemas/Ref"}}
         scans: {type: array, items: {$ref: "#/components/schemas/ScanRange"}}
@@ -1677,6 +1682,7 @@ components:
         reason: {type: string}
         dry_run: {type: boolean}
         suspend_actor: {type: boolean}
+        mark: {type: boolean}
         split_large_units: {type: boolean, description: "Units that are too large for one transaction are undone key by key."}
     Units:
       type: object
@@ -1750,6 +1756,7 @@ components:
         tracing: {$ref: "#/components/schemas/TraceProgress"}
         planned_by: {type: string}
         suspend_actor: {type: boolean}
+        mark: {type: boolean}
         units: {$ref: "#/components/schemas/Units"}
         warnings: {type: array, items: {type: string}}
         behind: {type: boolean, description: "The counts of conflicts are only as of traced_to."}

@@ -42,6 +42,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [failover](failover.md) | Replacing a killed, silent or slow leader, and returning without a stall |
 | [even-leaders](even-leaders.md) | Spreading the groups that a lost node led |
 | [shares-of-leaders](shares-of-leaders.md) | Fewer groups for a slow node, needless changes of leader, and a zone's return |
+| [plan-marks](plan-marks.md) | Marking the damage from the plan on, and refusing writes on it |
 | [kept-marks](kept-marks.md) | The marks of conflicts on every replica |
 | [catching-up](catching-up.md) | Serving a follower from the log on disk |
 | [healing](healing.md) | Voting before history has arrived |

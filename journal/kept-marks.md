@@ -46,6 +46,5 @@ The price is up to three times the memory for marks, and that followers decode e
 
 ## What is next
 
-- **Marks of plans.** A plan's index is one more `source` in `conflict/index/follow.go`, with its own prefix of rows. `Source.Found` can take its marks off when the real pass replaces it.
 - **Reads from followers.** `kept.current` gives a follower's marks once they have all that it has applied. Only a leader knows of `outdated` rollbacks, which matter just after an upgrade from 0.1.0.
 - A new leader still reads `rollback/watch`'s index back, in the background. No caller waits for that.

@@ -41,7 +41,7 @@ T = TypeVar("T")
 
 _TRANSIENT = {"overloaded", "unavailable", "outcome_unknown"}
 _CODES = _TRANSIENT | {"invalid", "unauthenticated", "forbidden", "actor_suspended", "not_found", "exists", "unchanged",
-                       "version_mismatch", "too_large", "guard_violated"}
+                       "version_mismatch", "too_large", "guard_violated", "marked"}
 _RACED = {"version_mismatch", "exists"}
 # Half the time for which a node remembers an idempotency key.
 _LONGEST_RETRY_S = 300
@@ -106,8 +106,8 @@ class Error(Exception):
 
     def _after_doubt(self) -> Error:
         """Return what this refusal means when an earlier attempt may have been applied."""
-        # A node looks for a repeat before it compares versions or asks guards, so only those rule that out.
-        if self.code in ("version_mismatch", "guard_violated", "outcome_unknown"):
+        # A node looks for a repeat before it compares versions or heeds guards and marks, so only those rule that out.
+        if self.code in ("version_mismatch", "guard_violated", "marked", "outcome_unknown"):
             return self
         return Error("outcome_unknown", f"an attempt may have been applied, and a later one failed with {self}")
 
@@ -730,7 +730,8 @@ class Client:
         # The call that fixes the start does not wait, as a retry of it would start later.
         return pages(fetch({**body, "wait_ms": 0}) if body.get("from_now") and not body.get("cursor") else None)
 
-    def edit(self, function: Callable[[Editor], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None) -> T:
+    def edit(self, function: Callable[[Editor], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None,
+             if_clean: bool = False) -> T:
         """Call function with an Editor, and return what it does.
 
         If a save finds that its record has changed, function is called again from the start, and edits take
@@ -743,7 +744,7 @@ class Client:
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         lost_on = turn_first_at = None
         while True:
-            editor = Editor(self, run, reason, turn_s, resolves)
+            editor = Editor(self, run, reason, turn_s, resolves, if_clean)
             if turn_first_at is not None:
                 editor._await_turns([turn_first_at])
             try:
@@ -774,7 +775,8 @@ class Client:
         _refuse_parts(body["writes"])
         return self._send("POST", "/v1/transact", body, {}, changes=bool(body["writes"]))
 
-    def transact(self, function: Callable[[Transaction], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None) -> T:
+    def transact(self, function: Callable[[Transaction], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None,
+                 if_clean: bool = False) -> T:
         """Call function with a Transaction, apply all that it saved or nothing, and return what it did.
 
         Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
@@ -784,7 +786,7 @@ class Client:
         losses: Counter[str] = Counter()
         turns_first: list[str] = []
         while True:
-            transaction = Transaction(self, run, reason, turn_s, resolves)
+            transaction = Transaction(self, run, reason, turn_s, resolves, if_clean)
             transaction._reader._await_turns(turns_first)
             try:
                 return transaction._run(function)
@@ -1072,6 +1074,7 @@ class _View:
         self.whole: dict[str, str] = {}
         self.moments: set[str] = set()  # of the snapshots that this run took of the present
         self._listed: set[tuple[str, str]] = set()  # each key of a list, with the list's moment
+        self.marked: Record | None = None  # the first that came with open_conflicts
 
     def add_record(self, record: Record, present: bool) -> None:
         self.add_read(record.key, record.version)
@@ -1094,6 +1097,8 @@ class _View:
         state.contradicted |= not state.assumed and not any(held.matches(record) for held in (state, *state.former))
 
     def _note_extent(self, record: Record) -> None:
+        if record.open_conflicts and self.marked is None:
+            self.marked = record
         if record.exists:
             shown = self.part if record.partial else self.whole
             # Any whole value may be put over a bare version, as when an old one is restored.
@@ -1126,10 +1131,12 @@ _Show = Callable[[Record, str], "Record | None"]
 class Editor:
     """One run of an edit. It notes what is read, and declares it on what is saved."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None):
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None, if_clean: bool = False):
         self._client, self._labels = client, {"run": run, "reason": reason}
         if resolves is not None:
             self._labels["resolves"] = resolves
+        if if_clean:
+            self._labels["if_clean"] = True
         # The time since _began is the run's own work, and no wait for a turn.
         self._turn_s, self._began = turn_s, time.monotonic()
         self._turns: set[str] = set()  # the keys at which it has waited for one
@@ -1160,6 +1167,12 @@ class Editor:
             raise Error("invalid", "an edit or a transaction cannot save inside the function of another, "
                                    "as it would be applied each time that the function runs; pass the handle down")
 
+    def _refuse_if_marked(self) -> None:
+        if "if_clean" in self._labels and (record := self._view.marked) is not None:
+            error = Error("marked", f"{record.key!r} was marked by rollback {record.open_conflicts[0]} when it was read, so that value may be wrong")
+            error.key = record.key
+            raise error
+
     def _refuse_if_ended(self) -> None:
         if self._ended:
             raise Error("invalid", "the function has returned, so its handle can no longer read or save")
@@ -1175,7 +1188,7 @@ class Editor:
             record = self._client.get(key, as_of=as_of, fields=fields) if as_of or not self._reads_in_turn(key) else self._take_turn(key, _names(fields))
         except Error as error:
             if error.code == "not_found":
-                self._view.add_record(_absent(key, error.version), present)
+                self._view.add_record(replace(_absent(key, error.version), open_conflicts=error.open_conflicts), present)
             raise
         self._view.add_record(record, present)
         return record
@@ -1296,6 +1309,7 @@ class Editor:
 
     def _save(self, op: str, key: str, **content: Any) -> str:
         self._check_may_save()
+        self._refuse_if_marked()
         view = self._view
         state = view.state(key)
         known, base = not state.assumed, state.version
@@ -1332,8 +1346,8 @@ class Editor:
 class Transaction:
     """One run of a transaction. Its reads show its own saves, which are applied together once the function has returned."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None):
-        self._client, self._reader = client, Editor(client, run, reason, turn_s, resolves)
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None, if_clean: bool = False):
+        self._client, self._reader = client, Editor(client, run, reason, turn_s, resolves, if_clean)
         self._seen: dict[str, Record] = {}  # the first whole read of each key at present
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}
@@ -1507,6 +1521,7 @@ class Transaction:
 
     def _commit(self, writes: dict[str, dict]) -> None:
         view, reader = self._view, self._reader
+        reader._refuse_if_marked()
         reader._await_turns(filter(reader._needs_turn, writes))
         try:
             reply = self._client.commit(

@@ -204,6 +204,26 @@ class Calm(WithClient):
         self.client.delete_index("due")
         self.assertEqual(self.client.indexes(), [])
 
+    def test_if_clean_refuses_work_on_a_value_that_was_marked(self) -> None:
+        self.client.put("clean/rate", 9, run="unclean")
+        path = "/v1/rollbacks/" + self.client.call("POST", "/v1/rollbacks", {"select": {"run": "unclean"}, "dry_run": True, "mark": True})["id"]
+        while self.client.call("GET", path)["state"] != "planned":
+            time.sleep(0.02)
+        self.assert_fails("marked", self.client.put, "clean/rate", 1, overwrite=True, if_clean=True)
+
+        def bill(handle: recant.Editor | recant.Transaction) -> None:
+            handle.put("clean/bill", handle.get("clean/rate").value)
+
+        def bill_after_the_cancel(handle: recant.Editor) -> None:
+            rate = handle.get("clean/rate").value
+            with connect() as operator:
+                operator.call("POST", path + "/cancel")
+            handle.put("clean/bill", rate)
+
+        self.assert_fails("marked", self.client.transact, bill, if_clean=True)
+        self.assert_fails("marked", self.client.edit, bill_after_the_cancel, if_clean=True)
+        self.client.transact(bill, if_clean=True)
+
     def test_a_guard_refuses_by_name(self) -> None:
         self.client.put("guarded/1", {"cents": -1})
         self.assertEqual(self.client.try_guard("guarded/", rule="after.cents >= 0")["breaches"], 1)

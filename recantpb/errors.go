@@ -33,6 +33,7 @@ var grpcCodes = map[Code]codes.Code{
 	Code_CODE_UNCHANGED:        codes.AlreadyExists,
 	Code_CODE_VERSION_MISMATCH: codes.Aborted,
 	Code_CODE_GUARD_VIOLATED:   codes.FailedPrecondition,
+	Code_CODE_MARKED:           codes.FailedPrecondition,
 	Code_CODE_TOO_LARGE:        codes.OutOfRange,
 	Code_CODE_OVERLOADED:       codes.ResourceExhausted,
 	Code_CODE_UNAVAILABLE:      codes.Unavailable,

@@ -57,11 +57,11 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	planner := plan.New(rt, b, terms, recs, rollbacks, lists)
 	undoers := undone.New(rt, rollbacks, decider, planner)
 	drive.Register(drive.Deps{
-		Router: rt, Log: log, Terms: terms, System: sys, Rollbacks: rollbacks, Linker: linker, Decider: decider, Trace: traces, Planner: planner, Undone: undoers,
+		Router: rt, Log: log, Terms: terms, System: sys, Rollbacks: rollbacks, Linker: linker, Decider: decider, Trace: traces, Planner: planner, Undone: undoers, Marker: indexes,
 	})
 	requests := rollback.New(rollback.Deps{
 		Router: rt, Log: log, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
-		Lookup: history, Linker: linker, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers,
+		Lookup: history, Linker: linker, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers, Unmark: indexes.UnmarkPlan,
 	})
 	resolver := resolve.New(resolve.Deps{
 		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,

@@ -56,8 +56,9 @@ func (s *Indexes) Query(ctx context.Context, by records.Author, req *recantpb.Qu
 		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: position.AsOf, Version: position.Version, Key: through}, question)
 	}
 	inPart := len(req.Fields) > 0 && len(found) > 0
-	resp.ReadSet = readset.OfPage(fieldrange.Page(whole, position.Key, through), inPart)
-	return resp, s.deps.Records.MarkPage(ctx, by, position, resp.Records)
+	err = s.deps.Records.MarkPage(ctx, by, position, resp.Records)
+	resp.ReadSet = readset.OfPage(fieldrange.Page(whole, position.Key, through), inPart, readset.AnyConflicted(resp.Records))
+	return resp, err
 }
 
 type placed struct {

@@ -26,7 +26,7 @@ func isOrdinary(write *recantpb.Write) bool {
 }
 
 // needsRow reports whether a write's outcome depends on more than its record, so that history could not tell it.
-func needsRow(write *recantpb.Write) bool { return write.Resolves != "" }
+func needsRow(write *recantpb.Write) bool { return write.Resolves != "" || write.IfClean }
 
 // lacksRole reports whether a finding has refused the caller's token. That is no outcome: a repeat with another is judged afresh.
 func lacksRole(refusal *recantpb.Error) bool {

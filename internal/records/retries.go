@@ -150,7 +150,7 @@ func (j *judge) mayHaveBeenRefused(write *recantpb.Write) bool {
 // bodyOf adds the other conditions to a write's digest, as they bear on its rejection.
 func bodyOf(write *recantpb.Write, digest change.Digest) uint32 {
 	body := digest.Body
-	for bit, set := range [...]bool{write.Overwrite, write.Unconditional, write.IfChanged, write.IfNew} {
+	for bit, set := range [...]bool{write.Overwrite, write.Unconditional, write.IfChanged, write.IfNew, write.IfClean} {
 		if set {
 			body ^= 1 << bit
 		}

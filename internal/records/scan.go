@@ -78,7 +78,7 @@ func (s *Records) scanPage(ctx context.Context, by Author, req *recantpb.ScanReq
 		shown.Through = records[len(records)-1].Key
 		resp.Cursor = cursor.Encode(cursor.Cursor{AsOf: asOf, Version: position.Version, Key: shown.Through}, query)
 	}
-	resp.ReadSet = readset.OfPage(shown, len(req.Fields) > 0 && len(records) > 0)
+	resp.ReadSet = readset.OfPage(shown, len(req.Fields) > 0 && len(records) > 0, readset.AnyConflicted(records))
 	return resp, nil
 }
 

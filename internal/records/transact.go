@@ -81,6 +81,9 @@ func (t *weighed) note(key string, wanted uint64, head hlc.Timestamp, unfit *rec
 	if unfit == nil || t.unfit != nil {
 		return
 	}
+	if unfit.Code == recantpb.Code_CODE_MARKED { // it names the key that has the mark
+		key = unfit.Key
+	}
 	if t.unfit = unfit.ForKey(key); unfit.Code == recantpb.Code_CODE_NOT_FOUND { // it is the condition that failed, and not the path
 		t.unfit.Code = recantpb.Code_CODE_VERSION_MISMATCH
 	}

@@ -60,7 +60,13 @@ func (s *Rollbacks) ControlRollback(ctx context.Context, by records.Author, req 
 	if err != nil {
 		return nil, err
 	}
-	return s.statusAfter(ctx, newest)
+	status, err := s.statusAfter(ctx, newest)
+	if err == nil && newest.Mark && newest.State == record.Cancelled {
+		if err := s.unmark(ctx, newest.ID); err != nil {
+			return nil, system.Unfinished(err, "rollback "+newest.ID+" is cancelled, and its marks will go")
+		}
+	}
+	return status, err
 }
 
 // acted returns rec with what else changes when an operator moves it to a state.

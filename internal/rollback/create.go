@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/internal/rollback/table"
@@ -55,6 +56,9 @@ func (s *Rollbacks) CreateRollback(ctx context.Context, by records.Author, req *
 
 // checkAllowed has the refusals that depend on the state of the cluster.
 func (s *Rollbacks) checkAllowed(ctx context.Context, by records.Author, req *recantpb.CreateRollbackRequest, rec *record.Record) error {
+	if req.GetMark() && !s.rt.Layout().Has(format.MarkedPlans) {
+		return recantpb.Invalidf("mark needs the upgrade to be finalized")
+	}
 	if !req.GetDryRun() {
 		if err := s.checkSecondOperator(ctx, by, nil); err != nil {
 			return err
@@ -95,6 +99,9 @@ func validate(by records.Author, req *recantpb.CreateRollbackRequest) error {
 	if req.GetSuspendActor() && len(req.GetSelect().GetActors()) == 0 {
 		return recantpb.Invalidf("suspend_actor needs a selector that names an actor")
 	}
+	if req.GetMark() && !req.GetDryRun() {
+		return recantpb.Invalidf("mark is for a plan, so it needs dry_run")
+	}
 	return nil
 }
 
@@ -112,7 +119,7 @@ func newRecord(by records.Author, req *recantpb.CreateRollbackRequest) (record.R
 	author := system.AuthorOf(by)
 	return record.Record{Selector: sel, Document: record.Document{
 		ID:     rollbackID(by.Subject, "", cmp.Or(by.IdempotencyKey, rand.Text())),
-		Select: selectJSON, StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(), SuspendActor: req.GetSuspendActor(),
+		Select: selectJSON, StartedBy: author.GetActor(), Via: author.GetVia(), Reason: req.GetReason(), SuspendActor: req.GetSuspendActor(), Mark: req.GetMark(),
 		Request: requestDigest(selectJSON, req, by.Actor),
 	}}, nil
 }
@@ -125,6 +132,9 @@ func rollbackID(subject, actor, idempotencyKey string) string {
 func requestDigest(selectJSON []byte, req *recantpb.CreateRollbackRequest, actor string) string {
 	if req.GetSplitLargeUnits() {
 		actor += "\nsplit"
+	}
+	if req.GetMark() {
+		actor += "\nmark"
 	}
 	return system.Digest("%s %q %t %t%s", selectJSON, req.GetReason(), req.GetDryRun(), req.GetSuspendActor(), actor)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -192,6 +193,9 @@ func replaceLost(ctx context.Context, shards *repair.Shards, id string) error {
 	var edits repair.Edits
 	for _, g := range shards.Layout.AllGroups() {
 		edits.Add(g, store.Rollbacks, table.IndexList+id, table.VersionValue(0))
+		if shards.Layout.Has(format.MarkedPlans) {
+			edits.Add(g, store.Rollbacks, table.UnmarkedRow(id), []byte{1})
+		}
 	}
 	if err := shards.Set(ctx, edits); err != nil {
 		return err

@@ -31,6 +31,7 @@
 package rollback
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/harbor-mutual/recant/internal/conflict/list"
@@ -61,6 +62,8 @@ type Deps struct {
 	Lists       *list.Lists
 	Planner     *plan.Planner
 	Undone      *undone.Registry
+	// Unmark ends a plan's marks.
+	Unmark func(ctx context.Context, id string) error
 }
 
 // Rollbacks answers requests about rollbacks. It has no state, and its callers have already been authorized.
@@ -77,12 +80,13 @@ type Rollbacks struct {
 	lists       *list.Lists
 	planner     *plan.Planner
 	undone      *undone.Registry
+	unmark      func(ctx context.Context, id string) error
 	survey      *route.Method[*recantpb.ListRollbacksRequest, *recantpb.ListRollbacksResponse]
 }
 
 // New returns a node's Rollbacks.
 func New(d Deps) *Rollbacks {
-	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Linker, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, nil}
+	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Linker, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, d.Unmark, nil}
 	s.survey = route.Register(d.Router, "rollback.survey", route.Leader, s.handleSurvey)
 	return s
 }

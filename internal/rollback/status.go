@@ -161,7 +161,7 @@ func (s *Rollbacks) describe(rec *record.Record, sum record.Totals, shardsDone u
 	return &recantpb.Rollback{
 		Id: rec.ID, State: rec.State, Select: rec.Selector, StartedBy: rec.StartedBy, PlannedBy: rec.PlannedBy, Cut: uint64(rec.Cut), Reason: rec.Reason,
 		ShardsDone: shardsDone, Shards: s.rt.Layout().Shards, TracedTo: traced.GetThrough(), Tracing: traced.GetTracing(),
-		UnconditionalActors: names.Counts(traced.GetUnconditional()).Sorted(), SuspendActor: rec.SuspendActor,
+		UnconditionalActors: names.Counts(traced.GetUnconditional()).Sorted(), SuspendActor: rec.SuspendActor, Mark: rec.Mark,
 		MatchedNothing: (rec.State == record.Planned || rec.State == record.Complete) && rec.Totals.Targets == 0 && len(rec.Selector.GetGaps()) == 0,
 		Gaps:           gapsOf(s.rt.Layout(), rec),
 		Units:          unitsOf(rec, sum),

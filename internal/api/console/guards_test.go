@@ -6,6 +6,22 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
 
+func TestAPlanMarksItsDamage(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	call[object](s, "POST", "/v1/write", object{"writes": []object{{"op": "put", "key": "policy/1", "value": 1, "actor": "job", "run": "bad"}}})
+	s.signIn(b, "ann", "reader", "auditor", "operator")
+	b.open("plan?run=bad")
+	b.typeInto("reason", "why")
+	b.tabTo("mark")
+	b.keys(" ")
+	b.press("Create the plan")
+	b.see("planned", "On every damaged record")
+	b.open("record?key=policy/1")
+	b.see("This value may be wrong", "has marked it")
+	b.inspect("marked-record")
+}
+
 func TestAGuardIsTriedAddedBreachedAndRemoved(t *testing.T) {
 	slow.Test(t)
 	b, s := open(t)

@@ -19,6 +19,7 @@ var statuses = map[recantpb.Code]int{
 	recantpb.Code_CODE_UNAUTHENTICATED:  http.StatusUnauthorized,
 	recantpb.Code_CODE_FORBIDDEN:        http.StatusForbidden,
 	recantpb.Code_CODE_GUARD_VIOLATED:   http.StatusUnprocessableEntity,
+	recantpb.Code_CODE_MARKED:           http.StatusConflict,
 	recantpb.Code_CODE_ACTOR_SUSPENDED:  http.StatusForbidden,
 	recantpb.Code_CODE_NOT_FOUND:        http.StatusNotFound,
 	recantpb.Code_CODE_EXISTS:           http.StatusConflict,

@@ -17,7 +17,7 @@ func TestPutsInDoubtWaitForALostShardTogether(t *testing.T) {
 		var puts putsInDoubt
 		var b batch
 		for i := range items {
-			page := readset.OfPage(&recantpb.ScanRange{Prefix: "p/", AsOf: uint64(20 + i)}, true)
+			page := readset.OfPage(&recantpb.ScanRange{Prefix: "p/", AsOf: uint64(20 + i)}, true, false)
 			key := fmt.Sprint("p/", i)
 			w := &recantpb.Write{Op: recantpb.Op_OP_PUT, Key: key, IfVersion: 100, Reads: []*recantpb.Ref{{Key: key, Version: 10}}, ReadSets: []string{page}}
 			doubts, err := readset.CheckPuts(w)

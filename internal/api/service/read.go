@@ -25,6 +25,7 @@ type Records interface {
 	Transact(ctx context.Context, by records.Author, transactions []*recantpb.TransactRequest) []*recantpb.WriteResult
 	Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error)
 	Scan(ctx context.Context, by records.Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error)
+	AddMarks(ctx context.Context, caller string, records []*recantpb.Record) error
 }
 
 // Audits pages through history.

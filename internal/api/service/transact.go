@@ -54,7 +54,11 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 	all, newest := req.Transactions, make([]hlc.Timestamp, len(req.Transactions))
 	refusals := batch{writes: make([]*recantpb.Write, len(all))}
 	var doubts putsInDoubt
+	var clean cleaning
 	for i, t := range all {
+		if t.IfClean || slices.ContainsFunc(t.Writes, (*recantpb.Write).GetIfClean) {
+			clean = clean.with(i, t)
+		}
 		var refusal error
 		if newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) }); refusal != nil {
 			refusals.refuseIf(i, refusal)
@@ -71,6 +75,7 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		}
 	}
 	doubts.decide(ctx, s.deps.Records.Get, &refusals)
+	s.checkClean(ctx, c, clean, &refusals)
 	for i := range refusals.refused {
 		all[i] = nil
 	}

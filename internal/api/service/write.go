@@ -30,7 +30,11 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		}
 		by, b := c.author().Sending(req.Writes), batch{writes: req.Writes}
 		var doubts putsInDoubt
+		var clean cleaning
 		for i, w := range b.writes {
+			if w.GetIfClean() {
+				clean = clean.with(i, &recantpb.TransactRequest{Writes: []*recantpb.Write{w}})
+			}
 			open, refusal := c.prepare(w)
 			if doubts = doubts.with(i, open); refusal != nil {
 				b.refuseIf(i, refusal)
@@ -41,6 +45,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		}
 		s.admitReads(ctx, &b)
 		doubts.decide(ctx, s.deps.Records.Get, &b)
+		s.checkClean(ctx, c, clean, &b)
 		s.examineWrites(ctx, c, &b)
 		b.keepOrder()
 		results := s.deps.Records.Write(ctx, by, b.writes)

@@ -45,6 +45,7 @@ func DecodeCreateRollback(body []byte) (*recantpb.CreateRollbackRequest, error) 
 		Reason       string   `json:"reason"`
 		DryRun       bool     `json:"dry_run"`
 		SuspendActor bool     `json:"suspend_actor"`
+		Mark         bool     `json:"mark"`
 		SplitLarge   bool     `json:"split_large_units"`
 	}
 	err := decodeChoosing(body, &form, "select")
@@ -55,7 +56,7 @@ func DecodeCreateRollback(body []byte) (*recantpb.CreateRollbackRequest, error) 
 			Prefix: string(f.Prefix), From: uint64(f.From), To: uint64(f.To),
 			AllTime: form.Select.AllTime, Changes: mapped(form.Select.Changes, ref.proto), Gaps: mapped(form.Select.Gaps, gap.proto), Reverts: form.Select.Reverts.value,
 		},
-		Reason: form.Reason, DryRun: form.DryRun, SuspendActor: form.SuspendActor, SplitLargeUnits: form.SplitLarge,
+		Reason: form.Reason, DryRun: form.DryRun, SuspendActor: form.SuspendActor, SplitLargeUnits: form.SplitLarge, Mark: form.Mark,
 	}, err
 }
 

@@ -54,12 +54,13 @@ func rollbackForm(r *recantpb.Rollback) any {
 		Tracing    any                `json:"tracing,omitzero"`
 		Deciding   any                `json:"deciding,omitzero"`
 		Suspended  bool               `json:"suspend_actor,omitzero"`
+		Mark       bool               `json:"mark,omitzero"`
 		Gaps       []*recantpb.Gap    `json:"gaps,omitempty"`
 		Units      any                `json:"units,omitzero"`
 		Warnings   warnings           `json:",embed"`
 	}{
 		r.Id, Name(r.State), r.Select, r.StartedBy, r.PlannedBy, r.Reason, version(r.Cut),
-		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor, r.Gaps, unitsForm(r.Units),
+		countsForm(r.Counts), r.ShardsDone, r.Shards, mapped(r.Groups, groupProgressForm), version(r.TracedTo), tracingForm(r.Tracing), decidingForm(r.Deciding), r.SuspendActor, r.Mark, r.Gaps, unitsForm(r.Units),
 		warnings{r.Warnings, r.Behind, r.MatchedNothing, mapped(r.BeforeFrom, countForm), r.UnconditionalActors, r.ResolvesLeft, r.BringsBack, r.UndoneBy},
 	}
 }

@@ -42,6 +42,7 @@ func DecodeTransact(body []byte) (*recantpb.TransactRequest, error) {
 		Run            string            `json:"run"`
 		Reason         string            `json:"reason"`
 		Resolves       name              `json:"resolves"`
+		IfClean        bool              `json:"if_clean"`
 		IdempotencyKey name              `json:"idempotency_key"`
 	}
 	if err := Decode(body, &form); err != nil {
@@ -49,7 +50,7 @@ func DecodeTransact(body []byte) (*recantpb.TransactRequest, error) {
 	}
 	t := &recantpb.TransactRequest{
 		Checks: form.Checks, Reads: form.Reads, Scans: form.Scans, ReadSets: form.ReadSets, Run: form.Run, Reason: form.Reason, IdempotencyKey: []byte(form.IdempotencyKey),
-		Resolves: string(form.Resolves),
+		Resolves: string(form.Resolves), IfClean: form.IfClean,
 	}
 	for i, text := range form.Writes {
 		item := DecodeItem(text)

@@ -17,6 +17,7 @@ type write struct {
 	Overwrite     bool           `json:"overwrite"`
 	Unconditional bool           `json:"unconditional"`
 	IfChanged     bool           `json:"if_changed"`
+	IfClean       bool           `json:"if_clean"`
 	Reads         reads          `json:"reads"`
 	Scans         scans          `json:"scans"`
 	ReadSets      readSets       `json:"read_sets"`
@@ -80,7 +81,7 @@ func (s *readSets) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 func (f *write) proto(op recantpb.Op, key string) (*recantpb.Write, error) {
 	w := &recantpb.Write{
 		Op: op, Key: key, Value: f.Value, IfVersion: uint64(f.IfVersion), Overwrite: f.Overwrite,
-		Unconditional: f.Unconditional, IfChanged: f.IfChanged, Run: f.Run, Reason: f.Reason,
+		Unconditional: f.Unconditional, IfChanged: f.IfChanged, IfClean: f.IfClean, Run: f.Run, Reason: f.Reason,
 		Reads: f.Reads, Scans: f.Scans, ReadSets: f.ReadSets, Resolves: string(f.Resolves),
 	}
 	switch {

@@ -9,7 +9,7 @@ import (
 func TestAnOlderWholeReadDoesNotMakeUpForAPage(t *testing.T) {
 	const key, older, newer = "policy/1", 10, 20
 	for _, field := range []string{"", "a"} {
-		part := OfPage(&recantpb.ScanRange{Prefix: "policy/", Field: field, AsOf: newer + 1}, true)
+		part := OfPage(&recantpb.ScanRange{Prefix: "policy/", Field: field, AsOf: newer + 1}, true, false)
 		for _, version := range []uint64{older, newer} {
 			for _, w := range []*recantpb.Write{
 				{Reads: []*recantpb.Ref{{Key: key, Version: version}}},

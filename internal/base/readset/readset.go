@@ -11,6 +11,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -33,7 +34,7 @@ const maxRefs = recantpb.MaxReads + 1
 
 var (
 	encoding     = base64.RawURLEncoding.Strict()
-	maxTextBytes = encoding.EncodedLen(headerBytes + maxRefs*(protowire.SizeBytes(recantpb.MaxKeyBytes)+int(NoValue)+protowire.SizeFixed64()))
+	maxTextBytes = encoding.EncodedLen(headerBytes + (maxRefs+1)*(protowire.SizeBytes(recantpb.MaxKeyBytes)+int(conflicted)+protowire.SizeFixed64()))
 
 	errDamaged = recantpb.Invalidf("a read set is damaged; send the read_set of a reply back unchanged")
 	errTooMany = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
@@ -48,6 +49,9 @@ func OfRecords(records []*recantpb.Record) string {
 		seen = make(map[ref]bool, maxRefs+1)
 	}
 	b := begin(kindRefs)
+	if i := slices.IndexFunc(records, hasConflict); i >= 0 && records[i].Version != 0 {
+		b = protowire.AppendFixed64(appendMarked(b, records[i].Key, conflicted), records[i].Version)
+	}
 	for _, r := range records {
 		read := ref{r.Key, r.Version}
 		if r.Version == 0 || seen[read] {
@@ -71,7 +75,23 @@ const (
 	Whole Shown = iota
 	SomeFields
 	NoValue
+	// conflicted is no extent. A set of records that showed open_conflicts begins with one more entry for such a
+	// record, marked so. A page's has its lower bound marked. Earlier releases read both as they would without.
+	conflicted
 )
+
+func hasConflict(r *recantpb.Record) bool { return len(r.OpenConflicts) > 0 }
+
+// ShowedMarks reports whether some sets have a record that came with open_conflicts. It passes over a damaged one.
+func ShowedMarks(sets []string) bool {
+	return slices.ContainsFunc(sets, func(text string) bool {
+		set, _ := Decode(text)
+		return set.Conflicted
+	})
+}
+
+// AnyConflicted reports whether a page has such a record.
+func AnyConflicted(records []*recantpb.Record) bool { return slices.ContainsFunc(records, hasConflict) }
 
 func shownOf(r *recantpb.Record) Shown {
 	switch {
@@ -85,18 +105,19 @@ func shownOf(r *recantpb.Record) Shown {
 }
 
 // OfScan returns the set for a range of keys, or a lookup.
-func OfScan(scan *recantpb.ScanRange) string { return OfPage(scan, false) }
+func OfScan(scan *recantpb.ScanRange) string { return OfPage(scan, false, false) }
 
-// OfPage is OfScan for records that may have come with only some fields.
-func OfPage(scan *recantpb.ScanRange, inPart bool) string {
-	shown := Whole
+// OfPage is OfScan for records that may have come with only some fields, or with open_conflicts.
+func OfPage(scan *recantpb.ScanRange, inPart, withConflicts bool) string {
+	shown, bound := Whole, Whole
+	if withConflicts {
+		bound = conflicted
+	}
 	if inPart {
 		shown = SomeFields
 	}
 	b := appendMarked(begin(kindScan), scan.Prefix, shown)
-	for _, text := range [...]string{scan.After, scan.Through} {
-		b = protowire.AppendString(b, text)
-	}
+	b = protowire.AppendString(appendMarked(b, scan.After, bound), scan.Through)
 	if b = protowire.AppendFixed64(b, scan.AsOf); scan.Field != "" {
 		b[checksumBytes] = kindLookup
 		for _, text := range [...][]byte{[]byte(scan.Field), scan.Equals, scan.From, scan.To} {
@@ -130,6 +151,8 @@ type Set struct {
 	Scan *recantpb.ScanRange
 	// Shown has the keys of those Refs, or the prefix of the Scan, whose records did not come whole.
 	Shown map[string]Shown
+	// Conflicted says that some record came with open_conflicts.
+	Conflicted bool
 }
 
 // Decode reverses OfRecords and OfScan. It checks only the form.
@@ -145,11 +168,16 @@ func Decode(text string) (Set, error) {
 	f := fields{rest: b[headerBytes:]}
 	switch kind := b[checksumBytes]; kind {
 	case kindRefs:
+		if set.Conflicted = f.nextIsConflicted(); set.Conflicted {
+			_, _ = f.text(), f.version()
+		}
 		for len(f.rest) > 0 && len(set.Refs) < maxRefs {
 			set.Refs = append(set.Refs, &recantpb.Ref{Key: f.marked(), Version: f.version()})
 		}
 	case kindScan, kindLookup:
-		set.Scan = &recantpb.ScanRange{Prefix: f.marked(), After: f.text(), Through: f.text(), AsOf: f.version()}
+		prefix := f.marked()
+		set.Conflicted = f.nextIsConflicted()
+		set.Scan = &recantpb.ScanRange{Prefix: prefix, After: f.text(), Through: f.text(), AsOf: f.version()}
 		if s := set.Scan; kind == kindLookup {
 			s.Field, s.Equals, s.From, s.To = f.text(), []byte(f.text()), []byte(f.text()), []byte(f.text())
 		}
@@ -176,6 +204,11 @@ func (f *fields) text() string {
 	text, size := protowire.ConsumeString(f.rest)
 	f.skip(size)
 	return text
+}
+
+func (f *fields) nextIsConflicted() bool {
+	length, size := protowire.ConsumeVarint(f.rest)
+	return size-protowire.SizeVarint(length) == int(conflicted)
 }
 
 // marked reverses appendMarked.

@@ -9,7 +9,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
@@ -36,6 +38,8 @@ type follower struct {
 	// stop breaks the feed and gives back the marks' room.
 	stop      func()
 	inherited bool
+	// planned has the plans that mark.
+	planned atomic.Pointer[[]string]
 
 	// The rest belongs to its goroutine.
 	sources map[string]source
@@ -83,9 +87,12 @@ func (f *follower) inherit(ctx context.Context, parent *follower) error {
 		return err
 	}
 	for id, s := range parent.sources {
-		f.sources[id] = source{s.Inherit(), s.index}
+		// The feed may lack some rows of a plan that the parent took up after the split.
+		if plan, isPlan := marks.CutPlan(id); !isPlan || slices.Contains(f.plans(), plan) {
+			f.sources[id] = source{s.Inherit(), s.index}
+		}
 	}
-	return nil
+	return f.followPlans(ctx.Err)
 }
 
 // load reads the indexes that may have an open conflict.
@@ -94,7 +101,10 @@ func (f *follower) load(step func() error) error {
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = f.loadIndex(ids[i], false, step)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return f.followPlans(step)
 }
 
 // addSource reads only the resolves that a rollback's index lacks. Unless its keys are to be read too, the store may be ahead of the feed.
@@ -166,6 +176,8 @@ func (f *follower) follow(ctx context.Context, level func(), step func() error) 
 func (f *follower) take(row rowfeed.Row, step func() error) error {
 	id, rest := cutID(row.Key)
 	switch listed := strings.HasPrefix(row.Key, table.IndexList); {
+	case !bearsOnMarks(row.Key):
+		return f.takePlans(store.Row{Key: row.Key, Value: row.Value}, step)
 	case listed && table.VersionIn(row.Value) == 0: // a recovery has lost the rollback's record, and withdraws its marks
 		return rowfeed.ErrReplaced
 	case listed:

@@ -34,6 +34,8 @@ type Index struct {
 	rollbacks *record.Store
 	merges    func(*pb.Scope) Merges
 
+	markPlan, unmarkPlan *route.Method[*pb.Pass, *pb.Stamp]
+
 	keeper *keeper
 	states term.Local[state]
 	// lookingUp holds a token for each read that is looking up marks that found no room. That can go on
@@ -82,6 +84,8 @@ func New(rt *route.Router, host *replica.Host, recs *records.Records, rollbacks 
 		})
 		return st
 	})
+	s.markPlan = route.Register(rt, "marks.MarkPlan", route.Leader, s.handleMarkPlan)
+	s.unmarkPlan = route.Register(rt, "marks.UnmarkPlan", route.Leader, s.handleUnmarkPlan)
 	recs.MarkWith(s)
 	return s
 }
@@ -264,6 +268,9 @@ type saved struct {
 
 // savedIn returns an index with nothing in it if no save has been finished.
 func savedIn(r *replica.Replica, id string) (s saved, err error) {
+	if id, isPlan := marks.CutPlan(id); isPlan {
+		return savedPlanIn(r, id)
+	}
 	goal, err := toCatchUp(r, id)
 	if err != nil {
 		return s, err

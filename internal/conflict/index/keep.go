@@ -125,7 +125,8 @@ func (k *keeper) tend(held *kept) {
 }
 
 func (k *keeper) newFollower(r *replica.Replica, m *marks.Marks) *follower {
-	f := &follower{replica: r, marks: m, feed: r.Store().RollbackRows.Open(bearsOnMarks, maxFeedBytes), begun: make(chan struct{}), sources: map[string]source{}}
+	f := &follower{replica: r, marks: m, begun: make(chan struct{}), sources: map[string]source{}}
+	f.feed = r.Store().RollbackRows.Open(func(row string) bool { return bearsOnMarks(row) || f.bearsOnPlans(row) }, maxFeedBytes)
 	f.stop = sync.OnceFunc(func() { f.feed.Close(); m.Close() })
 	return f
 }
@@ -213,6 +214,7 @@ func (k *keeper) Divided(parent, heir *replica.Replica) {
 	}
 	held, f := k.of(heir), k.newFollower(heir, from.marks)
 	f.inherited = true
+	f.planned.Store(from.planned.Load())
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if held.began = time.Now(); !held.serving.CompareAndSwap(nil, f) {

@@ -48,14 +48,14 @@ func storedResolves(r *replica.Replica, id string, since hlc.Timestamp, visit fu
 // longestLookBack bounds what a read spends on a busy key. The trace follows within seconds, so a resolve that it lacks is recent.
 const longestLookBack = 256
 
-// resolvedSince reports false where it cannot tell, as a mark is a warning. It goes back as far as the version
+// changedSince looks for a rollback's resolve or revert of a key. It reports false where it cannot tell, as a mark is a warning. It goes back as far as the version
 // that was current at the floor, since a read must not wait for the archive.
-func resolvedSince(g *store.Group, key, id string, since hlc.Timestamp) bool {
+func changedSince(g *store.Group, key string, op change.Op, id string, since hlc.Timestamp) bool {
 	version, err := g.VersionAt(key, hlc.Max)
 	for steps, replaced := 0, hlc.Max; err == nil && version > since && replaced > g.Floor() && steps < longestLookBack; steps++ {
 		var c *change.Change
 		if c, err = g.ChangeWithoutReads(version); err == nil {
-			if c.Op == change.Resolve && c.Rollback == id {
+			if c.Op == op && c.Rollback == id {
 				return true
 			}
 			version, replaced = c.Prev, version

@@ -45,11 +45,11 @@ func TestAResolveThatWasCurrentAtTheFloorIsFound(t *testing.T) {
 	write("edited", change.Put, "")
 
 	for key, want := range map[string]bool{"quiet": true, "edited": true, "open": false} {
-		if got := resolvedSince(g, key, "rb-1", saved); got != want {
+		if got := changedSince(g, key, change.Resolve, "rb-1", saved); got != want {
 			t.Errorf("%s counts as resolved: %t", key, got)
 		}
 	}
-	if resolvedSince(g, "quiet", "rb-1", resolve) {
+	if changedSince(g, "quiet", change.Resolve, "rb-1", resolve) {
 		t.Error("a resolve that the index has already counts again")
 	}
 }

@@ -134,6 +134,9 @@ func (s *Lists) entryOf(ctx context.Context, l *Position, key string) (*pb.Confl
 	entry, err := s.trace.Entry(ctx, l.Pass, l.At.AsOf, key)
 	if err == nil && entry.GetConflict() == nil {
 		err = NotListed(l.Record.ID, key)
+		if l.Record.Mark && !l.Record.Ended() {
+			err = recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%.40q is not in the conflict list of rollback %s; if that has marked it, it is to be reverted", key, l.Record.ID)
+		}
 	}
 	return entry, err
 }

@@ -62,8 +62,11 @@ func newLists(room *share) lists {
 func (s *lists) numberOf(marks []mark) uint32 {
 	l, name := &list{marks: marks}, []byte(nil)
 	for _, m := range marks {
-		if name = binary.LittleEndian.AppendUint64(append(append(name, m.id...), 0, byte(m.kind)), uint64(m.asOf)); m.kind == FiledOpen {
-			l.open = append(l.open, m.id)
+		if name = binary.LittleEndian.AppendUint64(append(append(name, m.id...), 0, byte(m.kind)), uint64(m.asOf)); m.kind != FiledOpen {
+			continue
+		}
+		if id, _ := CutPlan(m.id); !slices.Contains(l.open, id) {
+			l.open = append(l.open, id)
 		}
 	}
 	if number, known := s.byName[string(name)]; known {

@@ -171,8 +171,10 @@ func (m *Marks) Close() {
 		m.spilled[id] = bloom.Full()
 	}
 	for _, l := range m.lists.byNumber {
-		for _, id := range l.open {
-			m.spilled[id] = bloom.Full()
+		for _, mark := range l.marks {
+			if mark.kind == FiledOpen {
+				m.spilled[mark.id] = bloom.Full()
+			}
 		}
 	}
 	m.room.take(-m.room.held)

@@ -66,6 +66,13 @@ func countTargets(tally *pb.Tally, order, targets uint64) {
 	tally.TargetsOfOrder += targets
 }
 
+// ParseDecision reads one of table.DecisionRows, by the rest of its name.
+func ParseDecision(name string, value []byte) (d Decision, err error) {
+	d.Keys = &pb.Decisions{}
+	d.Stamp, err = hlc.Parse(name)
+	return d, cmp.Or(err, strict.Unmarshal(value, d.Keys))
+}
+
 // DecisionsAfter yields a group's decisions above a stamp, ascending.
 func DecisionsAfter(g *store.Group, p *pb.Pass, after hlc.Timestamp) iter.Seq2[Decision, error] {
 	prefix := table.DecisionRows(p)
@@ -73,9 +80,9 @@ func DecisionsAfter(g *store.Group, p *pb.Pass, after hlc.Timestamp) iter.Seq2[D
 		for row, err := range g.Rows(store.Rollbacks, prefix, prefix+(after+1).String()) {
 			d := Decision{Keys: &pb.Decisions{}}
 			if err == nil {
-				d.Stamp, err = hlc.Parse(row.Key[len(prefix):])
+				d, err = ParseDecision(row.Key[len(prefix):], row.Value)
 			}
-			if !yield(d, cmp.Or(err, strict.Unmarshal(row.Value, d.Keys))) {
+			if !yield(d, err) {
 				return
 			}
 		}

@@ -39,6 +39,8 @@ type Document struct {
 	PlannedBy    string         `json:"planned_by,omitzero"`
 	Reason       string         `json:"reason,omitzero"`
 	SuspendActor bool           `json:"suspend_actor,omitzero"`
+	// Mark says that it began as a plan that marks its damage.
+	Mark bool `json:"mark,omitzero"`
 	// Abandoned is set in a plan that was cancelled before it started. It has no outcomes, and is never traced.
 	Abandoned bool `json:"abandoned,omitzero"`
 	// CountsDeleted says that the pass began in format 3 or later, whose groups note the records that they delete.

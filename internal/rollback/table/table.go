@@ -107,6 +107,12 @@ func OldIndexRows(p *pb.Pass) string { return PassRows(p) + "c" }
 // IndexList holds, by rollback, the moment of the last save to its real conflict index.
 const IndexList = "docket/"
 
+// MarkingRow lists, with spaces between, the plans that a group has been told to mark for. Those with an UnmarkedRow no longer count.
+const MarkingRow = "marking"
+
+// UnmarkedRow says that a plan's marks have ended.
+func UnmarkedRow(id string) string { return id + "/m" }
+
 // SettledRow holds a resolution's pb.Settled, in each group.
 func SettledRow(job string) string { return job + "/t" }
 

@@ -13,6 +13,9 @@ import (
 // Once a checkpoint has been written, so has every span up to it, in a run that ends no later. So a key then
 // stands as the latest of those runs leaves it, whatever later ones an interrupted save has left.
 type SavedReader struct {
+	// Damage has it take every damaged key for open, listed or not.
+	Damage bool
+
 	run History
 	key []byte
 }
@@ -42,6 +45,6 @@ func (s *SavedReader) Read(row store.Row, visit func(key []byte, from hlc.Timest
 		for _, b := range escaped {
 			s.key = append(s.key, b-1)
 		}
-		visit(s.key, s.run.LastChanged(), s.run.Open(hlc.Max))
+		visit(s.key, s.run.LastChanged(), s.run.Open(hlc.Max) || s.Damage && s.run.Damaged(hlc.Max))
 	}
 }

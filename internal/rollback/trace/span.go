@@ -315,6 +315,9 @@ func (h *History) Open(asOf hlc.Timestamp) bool {
 	return now.listed() && now.open()
 }
 
+// Damaged reports whether the key has an open conflict at a moment, or a target that has yet to be reverted.
+func (h *History) Damaged(asOf hlc.Timestamp) bool { return h.at(asOf).open() }
+
 // FirstTainted returns the first flagged change on the trail that is tainted, or zero.
 func (h *History) FirstTainted(asOf hlc.Timestamp) hlc.Timestamp {
 	version, _ := h.firstTainted(asOf)

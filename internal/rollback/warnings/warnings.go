@@ -90,7 +90,7 @@ func ofUnits(u *recantpb.Units) (warnings []string) {
 // Hide returns the parts of a status that tell nothing of any key: what it selects, who runs it, and how far it has come.
 func Hide(r *recantpb.Rollback) *recantpb.Rollback {
 	bare := &recantpb.Rollback{
-		Id: r.Id, State: r.State, Select: r.Select, StartedBy: r.StartedBy, PlannedBy: r.PlannedBy, Cut: r.Cut, SuspendActor: r.SuspendActor,
+		Id: r.Id, State: r.State, Select: r.Select, StartedBy: r.StartedBy, PlannedBy: r.PlannedBy, Cut: r.Cut, SuspendActor: r.SuspendActor, Mark: r.Mark,
 		ShardsDone: r.ShardsDone, Shards: r.Shards, TracedTo: r.TracedTo, Behind: r.Behind,
 	}
 	for _, g := range r.Groups {

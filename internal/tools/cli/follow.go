@@ -136,6 +136,8 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 	add(r.Deciding != nil, "Deciding", "%s", decidingText(r.Deciding))
 	add(r.Tracing != nil, "Tracing", "%s", tracingText(r.Tracing))
 	add(r.Reason != "", "Reason", "%s", r.Reason)
+	add(r.Mark && r.State != recantpb.RollbackState_ROLLBACK_STATE_COMPLETE && r.State != recantpb.RollbackState_ROLLBACK_STATE_CANCELLED,
+		"Marks", "on every damaged record, until it is reverted or this is cancelled")
 	add(r.SuspendActor, "Suspension", "made when this was created; \"recant actor list\" shows whether it still holds")
 	if !isAbandonedPlan(r) && counts != nil {
 		add(true, "Targets", "%s to %s, up to %s", counted(counts.GetTargets(), "change"), counted(counts.GetKeys(), "key"), timeText(r.Cut))

@@ -23,13 +23,14 @@ func readSetFileFlag(cmd *cobra.Command) (save func(client.ReadSet) error) {
 
 // scanned is the range of keys that a scan's pages have covered so far.
 type scanned struct {
-	whole  *recantpb.ScanRange
-	inPart bool
+	whole              *recantpb.ScanRange
+	inPart, conflicted bool
 }
 
 // add takes the read set of the next page.
 func (s *scanned) add(page string) {
-	switch set, _ := readset.Decode(page); {
+	set, _ := readset.Decode(page)
+	switch s.conflicted = s.conflicted || set.Conflicted; {
 	case set.Scan == nil: // the page failed, or its node is not yet upgraded
 	case s.whole == nil:
 		s.whole, s.inPart = set.Scan, set.Shown != nil
@@ -42,5 +43,5 @@ func (s *scanned) readSet() string {
 	if s.whole == nil {
 		return ""
 	}
-	return readset.OfPage(s.whole, s.inPart)
+	return readset.OfPage(s.whole, s.inPart, s.conflicted)
 }

@@ -113,6 +113,7 @@ func (a *app) writeCommand(op client.Op, cmd *cobra.Command) *cobra.Command {
 	} else {
 		flags.BoolVar(&w.Overwrite, "overwrite", false, "replace whatever is there")
 	}
+	flags.BoolVar(&w.IfClean, "if-clean", false, "only if neither the record nor one that it was built on is marked by a rollback")
 	refsFlag(flags, &reads, "read", "declare that the change was built on `KEY@VERSION` (repeatable)")
 	flags.Func("read-set", "declare that the change was built on what a get or a scan showed: its `read_set` (repeatable)", func(text string) error {
 		w.ReadSets = append(w.ReadSets, client.ReadSet(text))

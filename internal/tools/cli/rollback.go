@@ -70,6 +70,7 @@ func (a *app) planCommand() *cobra.Command {
 	}
 	plan, noWait := creationFlags(cmd), noWaitFlag(cmd)
 	plan.DryRun = true
+	cmd.Flags().BoolVar(&plan.Mark, "mark", false, "give every damaged record open_conflicts, until it is reverted or the plan is cancelled")
 	return a.changing(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		status, err := c.CreateRollback(ctx, plan)
 		if err != nil {

@@ -305,7 +305,7 @@ func checkSame(field, own, flag, given string) error {
 func writeOf(w *recantpb.Write, defaults client.Write) client.Write {
 	write := client.Write{
 		Op: w.Op, Key: w.Key, Value: w.Value, IfVersion: client.Version(w.IfVersion), Overwrite: w.Overwrite,
-		Unconditional: w.Unconditional, IfChanged: w.IfChanged, IdempotencyKey: string(w.IdempotencyKey),
+		Unconditional: w.Unconditional, IfChanged: w.IfChanged, IfClean: w.IfClean, IdempotencyKey: string(w.IdempotencyKey),
 		Actor: cmp.Or(w.Actor, defaults.Actor), Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
 		Resolves: cmp.Or(w.Resolves, defaults.Resolves),
 	}

@@ -37,6 +37,8 @@ type shape struct {
 	segmentBytes, logFileBytes int64
 	// keptLogBytes is 1 to have a replica that lags fetch a copy, as it does once the disks have no room for its log.
 	keptLogBytes int64
+	// markBytes is 1 to have reads look their marks up.
+	markBytes int64
 	// recentSegments is small to have the others described by catalogs.
 	recentSegments int
 	// openSegments is 8 unless it is set, so that files are closed and opened all the time.

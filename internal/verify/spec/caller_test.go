@@ -167,7 +167,7 @@ func (r reply) ok() reply {
 
 var statusOfCode = map[string]int{
 	"invalid": 400, "unauthenticated": 401, "forbidden": 403, "actor_suspended": 403, "not_found": 404,
-	"exists": 409, "version_mismatch": 409, "too_large": 413, "guard_violated": 422,
+	"exists": 409, "version_mismatch": 409, "too_large": 413, "guard_violated": 422, "marked": 409,
 }
 
 // fails requires one of the codes. Several are given only where the specification leaves the choice open.

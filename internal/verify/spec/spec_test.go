@@ -28,6 +28,7 @@ func TestSpec(t *testing.T) {
 		"snapshots":        testSnapshots,
 		"read sets":        testReadSets,
 		"guards":           testGuards,
+		"marks of plans":   testMarksOfPlans,
 		"lookups":          testLookups,
 		"named fields":     testNamedFields,
 		"transactions":     testTransactions,

@@ -180,6 +180,8 @@ func (p parts) Read(ctx context.Context, after hlc.Timestamp, req *pb.ReadReques
 	return call(ctx, p, records.Author{After: after}, req, new(pb.ReadResponse))
 }
 
+func (parts) AddMarks(context.Context, string, []*pb.Record) error { return nil } // it has no rollbacks
+
 func (p parts) Scan(ctx context.Context, by records.Author, req *pb.ScanRequest) (*pb.ScanResponse, error) {
 	return call(ctx, p, by, req, new(pb.ScanResponse))
 }

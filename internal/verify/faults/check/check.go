@@ -43,6 +43,7 @@ func promises() []promise {
 		{"exact-conflicts", (*checker).exactConflicts, true},
 		{"suspension-holds", (*checker).suspensionHolds, true},
 		{"guards-hold", (*checker).guardsHold, false},
+		{"plans-mark", (*checker).plansMark, false},
 		{"pause-holds", (*checker).pauseHolds, true},
 		{"operators-calls-once", (*checker).operatorsCallsOnce, false},
 		{"rollbacks-recorded", (*checker).rollbacksRecorded, true},

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -57,6 +59,17 @@ func (c *checker) guardsHold() {
 		for _, a := range w.Attempts {
 			if a.Err.GetCode() == pb.Code_CODE_GUARD_VIOLATED && !c.holds(tried[w]) {
 				c.failf("%s has no guard, and its write (%v) got %v", w.Request.Key, a.Call, a.Err)
+			}
+		}
+	}
+}
+
+// plansMark: once a plan that marks is ready, reads show its ID on what it would revert.
+func (c *checker) plansMark() {
+	for _, rb := range c.Rollbacks {
+		for _, r := range rb.ToRevert {
+			if id := rb.Statuses[0].Id; r.Error == nil && !c.holds(slices.Contains(r.OpenConflicts, id)) {
+				c.failf("the plan %s would revert %s, which was read with the marks %q", id, r.Key, r.OpenConflicts)
 			}
 		}
 	}

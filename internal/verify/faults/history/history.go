@@ -212,6 +212,8 @@ type Rollback struct {
 	PausedFrom, PausedTo uint64
 	// Resumed is when its one pause, which had an idempotency key, had been granted and then reversed.
 	Resumed Moment
+	// ToRevert are records that a plan which marks would revert, as they were read before it was started.
+	ToRevert []*pb.Record
 	// Statuses has the replies about it, in order.
 	Statuses  []Status
 	Outcomes  []Outcomes

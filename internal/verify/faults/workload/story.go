@@ -96,6 +96,7 @@ func (c *caller) badJobRequest(story int) *pb.CreateRollbackRequest {
 // rollBack takes a rollback through its life, and returns its ID if it came to rest in time.
 func (c *caller) rollBack(ctx context.Context, req *pb.CreateRollbackRequest) string {
 	req.Reason, req.DryRun = fmt.Sprintf("%s-r%d", c.name, c.writes.Add(1)), c.chance(30)
+	req.Mark = req.DryRun && c.chance(50)
 	c.step(StepCreate, "")
 	rb := &history.Rollback{Request: req, Asked: c.now()}
 	if !req.DryRun {
@@ -118,6 +119,9 @@ func (c *caller) rollBack(ctx context.Context, req *pb.CreateRollbackRequest) st
 		c.step(StepPlanning, id)
 		if c.report(ctx, rb, id) != nil {
 			return ""
+		}
+		if req.Mark {
+			c.readMarks(ctx, rb, id)
 		}
 		c.step(StepStart, id)
 		rb.Released = c.now()
@@ -142,6 +146,23 @@ func (c *caller) rollBack(ctx context.Context, req *pb.CreateRollbackRequest) st
 		}
 	}
 	return id
+}
+
+// readMarks reads some of the keys that a finished plan would revert.
+func (c *caller) readMarks(ctx context.Context, rb *history.Rollback, id string) {
+	reader := c.newCaller(pick(c, c.doors.Load().byNode))
+	reader.grpcOnly = true
+	page, _, err := insist(ctx, reader, "outcomes", api.ListRollbackKeys, &pb.ListRollbackKeysRequest{Id: id, Outcome: pb.Outcome_OUTCOME_REVERTED, Limit: 40})
+	if err != nil || len(page.Keys) == 0 {
+		return
+	}
+	req := &pb.GetRequest{}
+	for _, k := range page.Keys {
+		req.Keys = append(req.Keys, k.Key)
+	}
+	if resp, _, err := insist(ctx, reader, "marks", api.Get, req); err == nil {
+		rb.ToRevert = resp.Records
+	}
 }
 
 func (c *caller) pauseAndResume(ctx context.Context, rb *history.Rollback, id string) {

@@ -24,7 +24,7 @@ export function planPage(params, all) {
     try {
       const { id } = await send('POST', '/v1/rollbacks', {
         select: { ...filterBody(await inputs.read()), all_time: fields.all_time && true, reverts: fields.reverts || undefined },
-        reason: fields.reason, dry_run: true, suspend_actor: fields.suspend && true, split_large_units: fields.split && true,
+        reason: fields.reason, dry_run: true, mark: fields.mark && true, suspend_actor: fields.suspend && true, split_large_units: fields.split && true,
       });
       go('rollback', { id });
     } catch (error) {
@@ -42,6 +42,7 @@ export function planPage(params, all) {
       card('The plan', h('div.stack.padded',
         field('Reason, which is recorded with every revert', 'reason', '', { required: true }),
         checkbox('Split large units. Transactions that share keys, and are too many to undo as one, are then undone key by key.', 'split'),
+        checkbox('Mark every damaged record now, so that readers are warned until it is reverted or the plan is cancelled', 'mark'),
         checkbox('Suspend the actor now, so that it can write nothing more until someone lifts that', 'suspend', whyNotOperator()))),
       trouble,
       h('div.actions', h('span.muted', 'A plan writes to no record. You review it, then start it.'), submitButton('Create the plan'))),

@@ -86,7 +86,9 @@ function conflictWarning(id, key) {
   const region = h('div.region', notice('warn', 'This value may be wrong', where()));
   const soften = (rollback) => rollback?.undone_by && fill(region, notice('warn', 'This record awaits a review',
     [where(), h('p', 'That rollback was itself undone, in whole or in part. If its targets were good after all, so is this value.')]));
-  if (hasRole('auditor', 'operator', 'resolver')) statusOf(id).then(soften);
+  const explainMark = (rollback) => rollback?.mark && !['complete', 'cancelled'].includes(rollback.state) && fill(region, notice('warn', 'This value may be wrong',
+    h('p', 'Rollback ', rollbackLink(id), ' has marked it. It will either be reverted, or stay as a conflict.')));
+  if (hasRole('auditor', 'operator', 'resolver')) statusOf(id).then((rollback) => soften(rollback) || explainMark(rollback));
   return region;
 }
 

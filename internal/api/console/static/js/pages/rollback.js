@@ -141,6 +141,7 @@ function overview(rollback) {
   const details = card('Details', facts([
     ['Undoes', terms(rollback.select)], ['Reason', rollback.reason], ['Planned by', rollback.planned_by],
     ['Started by', !plan && rollback.started_by], ['Cut (UTC)', rollback.cut && time(rollback.cut)],
+    ['Marks', rollback.mark && !['complete', 'cancelled'].includes(rollback.state) && 'On every damaged record, until it is reverted or this is cancelled'],
     ['Suspended', rollback.suspend_actor && [h('bdi', actorsOf(rollback).join(', ') || 'Its actor'), ', when this was created']],
     ['Undone by', rollbackLinks(undoneBy)], ['Brings back targets of', rollbackLinks(rollback.brings_back)],
     ['Traced to (UTC)', rollback.traced_to && time(rollback.traced_to)],

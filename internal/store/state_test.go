@@ -34,6 +34,6 @@ func TestAWriterTakesOnlyDeclaredRows(t *testing.T) {
 	w := openStore(t, newDisk(t), tiny).Group(testGroups[0]).NewWriter()
 	w.Begin(1)
 	same(t, "a new table", panics(func() { w.SetRow(100, "a", []byte{1}) }), true)
-	same(t, "a new setting", panics(func() { w.SetRow(Suspensions, "\xffguards", []byte{1}) }), true)
+	same(t, "a new setting", panics(func() { w.SetRow(Suspensions, "\xffunheard-of", []byte{1}) }), true)
 	same(t, "an actor", panics(func() { w.SetRow(Suspensions, "job", []byte{1}) }), false)
 }

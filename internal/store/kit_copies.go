@@ -23,7 +23,7 @@ const (
 	anyCopy copyLimit = math.MaxInt
 	noCopy  copyLimit = 0
 
-	usualCopyLimit = 1536
+	usualCopyLimit = 1280
 )
 
 // copyLimitOf returns the limit for a group's new kits above its floor. With an archive, most copies are below the floor or soon

@@ -16,6 +16,8 @@ const (
 	// A part is rewritten once less than this share of its kits is wanted, or sooner while the history is short. By arithmetic, edits of random
 	// keys then write each kit 1.7 times, and the files are 1.5 times their least size.
 	busyShare = 0.4
+	// Kits that leave out large copies have that room for garbage. Each is then written 1.3 times, and the files are 1.85 times their least size.
+	leanShare = 0.25
 	// A quiet group has time for a tighter fit.
 	quietShare = 0.9
 	// A sweep of a busy group rests for sweepRest times as long as it has worked, after each sweepBurst.
@@ -49,6 +51,9 @@ func (g *Group) sweepIfDue() error {
 	plan := sweep{span: Range{floor, durable}, share: busyShare, thrifty: !g.eager()}
 	if !plan.thrifty {
 		settle /= quietDivisor
+	}
+	if copyLimitOf(g) != anyCopy {
+		plan.share = leanShare
 	}
 	if plan.fillUpTo = g.Applied().Stamp; plan.fillUpTo > hlc.Timestamp(settle) {
 		plan.fillUpTo -= hlc.Timestamp(settle)

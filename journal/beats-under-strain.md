@@ -24,11 +24,15 @@ The same run switched [lingering](lingering-parts.md) on for nine nodes: 206 µs
 
 A [strained](strain.md) node says so in its heartbeats. It and its peers then take a beat of at least 1.4 ms for each peer, rounded down to a power of two, and 8 ms at most.
 
+**That alone seldom fired.** In a later run the slowest node had batches waiting for 80% of the time, and the nodes still sent 47,000 packets a second. The Go client holds batches back from a crowded node, so we
+think that the queue was in the clients. A node now also says so for 3 s after its batches have waited for 60% of the time. The other nodes' waited for 20 to 50%.
+
 | Option | Why not |
 | --- | --- |
 | Always 8 ms among nine | Each read would wait 3 ms more on a cluster with time to spare |
 | 16 ms under strain | It gains another tenth, but a person's ten reads in a row would take 160 ms |
 | Follow the slowest peer's answers, with nothing new on the wire | A distant zone would lengthen the beat for good |
+| Have the client send once 96 keys have gathered, whatever its window | Switched within one run on very slow machines, it gave 365 µs in the nodes against 377, with phases from 283 to 563. Not shown, so left out |
 | Follow a node's own strain | The nodes that need to slow down are the ones that have time |
 
 **It costs** people about 3 ms for each read and save while some node's jobs are far behind, and for 3 s after. Three nodes keep their 2 ms, as their beats cost a third as much.

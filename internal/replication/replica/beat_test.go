@@ -40,6 +40,21 @@ func TestStrainLengthensTheBeatOnlyAmongManyPeers(t *testing.T) {
 	}
 }
 
+func TestANodeIsPressedForAWhileAfterItsBatchesMostlyWaited(t *testing.T) {
+	var b beats
+	now := time.Now()
+	for i, step := range []struct {
+		later   time.Duration
+		waiting float64
+		want    bool
+	}{{0, 0.5, false}, {tickEvery, 0.7, true}, {pressedFor - tickEvery, 0, true}, {tickEvery, 0.5, false}} {
+		now = now.Add(step.later)
+		if b.noteWaits(now, step.waiting); b.pressed.Load() != step.want {
+			t.Errorf("at step %d, pressed is %v", i, !step.want)
+		}
+	}
+}
+
 func TestANodeBeatsOnlyWhileItIsShortOfTime(t *testing.T) {
 	var b beats
 	now, cpu, probe := time.Now(), time.Second, uint64(0)

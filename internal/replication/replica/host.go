@@ -179,7 +179,9 @@ func Open(c Config) (*Host, error) {
 	h.cold = c.Store.StoredBytes() >= leastPrepared
 	c.Peers.OnCompare(h.compare)
 	c.Peers.ReportHangs(h.writesHang)
-	c.Peers.ReportStrain(func() bool { return h.Layout().Has(format.SharedStrain) && h.Budget.Strained() })
+	c.Peers.ReportStrain(func() bool {
+		return h.Layout().Has(format.SharedStrain) && (h.beats.pressed.Load() || h.Budget.Strained())
+	})
 	wire.RegisterCopiesServer(c.Peers.Services(), copyServer{host: h})
 	wire.RegisterLogsServer(c.Peers.Services(), logServer{host: h})
 	return h, nil

@@ -51,7 +51,7 @@ func (e entry) position() store.Position {
 // newLine takes those of the tape's entries that go on from a position.
 func newLine(g cluster.GroupID, from store.Position, taped []*wire.LogEntry) *line {
 	l := &line{group: g, base: from, writing: make(chan struct{}, 1), grown: make(chan struct{})}
-	if i := slices.IndexFunc(taped, func(e *wire.LogEntry) bool { return e.Index == from.Index+1 }); from.Index > 0 && i >= 0 {
+	if i := slices.IndexFunc(taped, func(e *wire.LogEntry) bool { return e.Index == from.Index+1 }); from.Index > 0 && i >= 0 && taped[i].Term >= from.Term {
 		l.append(taped[i:])
 	}
 	l.rose = time.Time{}

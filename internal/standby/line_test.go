@@ -55,6 +55,9 @@ func TestALineGoesOnOnlyFromItsOwnEntries(t *testing.T) {
 	if end, _ := newLine(0, start, taped[1:]).end(); end != start {
 		t.Errorf("a tape that begins after the store has led to %v", end)
 	}
+	if later := (store.Position{Index: 10, Term: 1 << 48, Stamp: cut}); newLine(0, later, taped).last() != later {
+		t.Error("it goes on with the tape of an earlier epoch")
+	}
 	l := newLine(0, start, taped)
 	l.trim(12, 0)
 	if rest, ok := l.after(2, 12); !ok || len(rest) != 2 || l.pendingBytes(12) != 2*(entryOverheadBytes+len(taped[0].Data)) {

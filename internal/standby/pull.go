@@ -157,6 +157,7 @@ func (p *puller) pull(ctx context.Context, source, feeder cluster.NodeID) error 
 				return errGone
 			}
 			p.Host.Peers.Odometer.Raise(time.Duration(reply.RunNs))
+			p.Host.View.Heard(source, reply.LayoutVersion)
 			if end, err = p.take(end, reply); err != nil {
 				return err
 			}

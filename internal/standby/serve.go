@@ -67,7 +67,7 @@ func (srv server) Pull(stream grpc.BidiStreamingServer[wire.PullRequest, wire.Pu
 		} else if err != nil {
 			return err
 		}
-		reply.RunNs = int64(s.Host.Peers.Odometer.Read())
+		reply.RunNs, reply.LayoutVersion = int64(s.Host.Peers.Odometer.Read()), s.Host.Layout().Version
 		if err := stream.Send(reply); err != nil {
 			return err
 		}

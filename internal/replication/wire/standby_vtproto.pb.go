@@ -126,6 +126,11 @@ func (m *Pulled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LayoutVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RunNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunNs))
 		i--
@@ -513,6 +518,9 @@ func (m *Pulled) SizeVT() (n int) {
 	}
 	if m.RunNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunNs))
+	}
+	if m.LayoutVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -948,6 +956,25 @@ func (m *Pulled) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LayoutVersion", wireType)
+			}
+			m.LayoutVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LayoutVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

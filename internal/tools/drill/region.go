@@ -81,7 +81,7 @@ func (d *drill) loseRegion(ctx, amid context.Context, seen func() error) (*Fault
 	d.report.LostS, d.report.TakeoverS = new(fault.at.Sub(client.Version(g.cut).Time()).Seconds()), new(time.Since(fault.at).Seconds())
 	fault.AtS, fault.BackS = fault.at.Sub(d.start).Seconds(), time.Since(d.start).Seconds()
 	d.story.say("%s take over in %.2f s. The last %.2f s are lost", strings.Join(reply.Plan.Nodes, ", "), *d.report.TakeoverS, *d.report.LostS)
-	return fault, nil
+	return fault, d.serverCPU.sample(ctx, d.cluster) // the new servers count from here
 }
 
 // spans reports whether the region has been lost since a time. A version may then be the newest again, and an export's cursor be refused.

@@ -244,3 +244,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Every transaction could fail with no alert](bugs/failing-transactions-raise-no-alert.md).
 - [An index on an array was "ready", and found nothing](bugs/index-on-array-finds-nothing.md).
 - [A provider's logout token could write](bugs/logout-token-signs-in.md).
+- [A standby that restarted amid a split dropped the parent's last entries](bugs/standby-restart-amid-split-drops-log.md).

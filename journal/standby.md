@@ -47,6 +47,25 @@ uncommitted end that an ordinary recovery commits: entries that might yet be dro
 
 **Rollbacks are paused by a takeover,** as by any recovery with a gap. The design said that they go on as after a crash, but a pause or a cancel may be among what is lost.
 
+## Measurements
+
+All six nodes ran on one 32-core virtual machine that was overloaded with other work, with 80 ms added between the regions. Each figure is from one run.
+
+| `recant drill --faults lose-region` | Lost | Writes again after | Violations |
+| --- | --- | --- | --- |
+| The default profile | 0.09 s | 0.88 s | 0 |
+| `--profile standard --peak`, 150,000 records, six cores for each region, 94,000 changes a second | 0.10 s, or 7,530 writes | 1.75 s | 0 |
+
+| With 40,000 changes a second offered | |
+| --- | --- |
+| The steady lag | 0.23 to 0.3 s |
+| The standby is killed for 15 s | It catches up from the log in 3.5 s |
+| It is stopped for nine tenths of 10 s | It lags by 8 s, and catches up |
+| Two switches | 3.4 s, and 7.0 s amid splits. Calls waited for about 2.1 s. Some mirrors that lagged then took short copies |
+| Bytes between the regions | 201 MB, for 502 MB of log |
+
+An outage of an hour was not run. The simulation has one of 100 s, with the log kept and without.
+
 ## Wrong guesses
 
 - *The gap begins at the cut.* Two of the first 40 seeds had a feed that lacked a change. A transaction that was decided before the cut and finished after it is finished again, at other versions,

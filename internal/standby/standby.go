@@ -10,6 +10,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -121,7 +122,7 @@ func (s *Standby) arrange(layout *cluster.Layout, groups []cluster.GroupID) []*l
 	defer s.mu.Unlock()
 	wanted := map[cluster.GroupID]*line{}
 	want := func(g cluster.GroupID, from store.Position) *line {
-		if wanted[g] = s.lines[g]; wanted[g] == nil {
+		if wanted[g] = cmp.Or(wanted[g], s.lines[g]); wanted[g] == nil { // both heirs want their parent
 			wanted[g] = newLine(g, from, s.tape.claim(g))
 		}
 		return wanted[g]

@@ -192,6 +192,23 @@ func TestAStandbyThatRebootsStillHasItsCut(t *testing.T) {
 	})
 }
 
+// One mirror alone moves no cut, so it has the parent's end and the heirs' entries only on its tape.
+func TestAStandbyThatRebootsAmidASplitStillHasItsTape(t *testing.T) {
+	inRegions(t, longLogs(1), func(r *regions) {
+		powerOff(r.standby[1:]...)
+		r.write(r.machines[0], 10)
+		r.splitInto(2)
+		time.Sleep(2 * time.Second)
+		r.write(r.machines[0], 10)
+		time.Sleep(time.Second)
+		powerOff(append(r.machines, r.standby[0])...)
+		startAll(r.standby...)
+		if _, lost := r.takeOver(r.standby[0], recantpb.TokensKeep); len(lost) > 0 {
+			t.Fatalf("%v are lost", lost)
+		}
+	})
+}
+
 func TestAStandbyFollowsSplitsAndGrowsWithNoCopyFromAfar(t *testing.T) {
 	inRegions(t, longLogs(2), func(r *regions) {
 		r.write(r.machines[0], 30)

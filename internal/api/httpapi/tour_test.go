@@ -153,9 +153,10 @@ func visitOperations(t *tour) {
 }
 
 func visitSignIn(t *tour) {
+	const keyOfRFC7515 = `{"kty":"EC","crv":"P-256","x":"f83OJ3D2xF1Bg8vub9tLe1gHMzV76e8Tus9uPHvRVEU","y":"x_FEzRu9m36HLN_tue659LNpXW6pCyStikYjKIWI5a0"}`
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"issuer":"http://%[1]s","jwks_uri":"http://%[1]s/keys","keys":[]}`, r.Context().Value(http.LocalAddrContextKey))
+		fmt.Fprintf(w, `{"issuer":"http://%[1]s","jwks_uri":"http://%[1]s/keys","keys":[%s]}`, r.Context().Value(http.LocalAddrContextKey), keyOfRFC7515)
 	}))
 	defer provider.Close()
 	t.call(`PUT /v1/signin/provider {"issuer":%q,"audience":"recant","rules":[{"claim":"groups","value":"staff","roles":["reader"]}]}`, provider.URL)

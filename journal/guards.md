@@ -28,6 +28,19 @@ A number is a fraction of two int64s, and becomes a `big.Rat` only on overflow. 
 **No static bound is useful.** A record may hold half a million items, so an honest worst case refuses every loop. We refuse what is quadratic by its shape, and count the rest
 against a budget. The count is of steps and bytes and not of time, so two leaders agree. `BenchmarkCostly` spends it in twelve ways: 1.6 to 35 ms on a busy machine, the worst being the comparison of two maps with 40,000 members each.
 
+## What a rule costs
+
+`recant drill --profile standard --records 50000 --bad-changes 5000 --peak` ran on three nodes that shared three cores of a very busy machine, with a rule that names `schedules` four times: the size of each list, and the ratio of its first premiums.
+Rates varied by over two times between like runs, so these are the guard's shares of the nodes' CPU profiles. The rates themselves have yet to be compared on a quiet machine.
+
+| Guard | Share in each run |
+| --- | --- |
+| On every record, finding a field each time that it is named | 6.9, 11.1 and 10.4% |
+| **On every record, finding it once** | 5.5, 6.4 and 6.1% |
+| On another prefix | 0.3% |
+
+The cost is the scan to a field's end. The share was higher in the faster runs, so a quiet machine may show more.
+
 ## Limits across groups
 
 | Option | Result |

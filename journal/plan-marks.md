@@ -19,6 +19,11 @@ A replica's feed takes a plan's rows only while that plan marks, so other undos 
 
 A waiting plan's driver moves its trace every half second, by itself. The shared watcher would be cheaper, but it comes only every 1 to 3 s and knows only real passes. So a plan that is forgotten costs a reading of all new changes until it is cancelled.
 
+Plans share the room of all marks. Past half of it, followers give theirs up, and a new leader looks marks up until it has read them back. So it does for the keys that do not fit at all,
+and a record that is edited over 256 times just after its resolve then stays marked until the trace has caught up.
+
+A plan with a million targets was ready after 6.5 and 9.7 s with marks, and 4.4 and 14.6 s without, on three cores of a very busy machine. In the one run that timed it, six sampled keys had their marks within 0.25 s more.
+
 ## `if_clean`
 
 | Option | Verdict |

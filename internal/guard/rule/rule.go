@@ -46,7 +46,8 @@ type Evaluator struct {
 	change *Change
 	left   Cost
 	// slots have the variables of the open loops.
-	slots []value
+	slots  []value
+	recent recentMembers
 }
 
 type evalFunc func(*Evaluator) value
@@ -62,6 +63,7 @@ func (e *Evaluator) Check(r *Rule, c *Change, left *Cost) error {
 		result = errTooCostly
 	}
 	clear(e.slots)
+	e.recent.forget()
 	switch {
 	case result.truth:
 		return nil

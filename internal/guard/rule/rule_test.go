@@ -45,6 +45,23 @@ func TestTheRatioOfAPremium(t *testing.T) {
 	}
 }
 
+func TestAnEvaluatorKeepsNothingOfTheLastChange(t *testing.T) {
+	r, err := Compile(`after.a == 1 && after.b == 2 && before.a == 3 && after.a == 1`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pad := `,"pad":"` + strings.Repeat("x", 300) + `"}`
+	var e Evaluator
+	change := Change{Before: []byte(`{"a":3` + pad), After: []byte(`{"a":1,"b":2` + pad)}
+	for _, want := range []error{nil, ErrFalse} {
+		left := Budget
+		if err := e.Check(r, &change, &left); !errors.Is(err, want) {
+			t.Errorf("%.12s: %v, want %v", change.After, err, want)
+		}
+		copy(change.After, `{"b":1,"a":2`)
+	}
+}
+
 const sample = `{"n":100.0,"cents":12.34,"s":"a\u00e9\"","on":true,"no":null,"odd name":1,"tags":["x","y"],"at":"2027-03-01",` +
 	`"address":{"state":"WA","zip":98101},"same":{"zip":98101.0,"state":"W\u0041"},"drivers":[{"age":30,"claims":[1,2]},{"age":17,"claims":[]}]}`
 

@@ -42,8 +42,8 @@ with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as port:
         data, sender = port.recvfrom(32)
         port.sendto(data, sender)
 """
-# Beside a node's two busy threads, it gets a third of the core or more.
-THIEF_PROGRAM = "while True: pass"
+# Beside a node's two busy threads, they get half of its core or more.
+THIEVES, THIEF_PROGRAM = 2, "while True: pass"
 
 Json = dict[str, Any]
 
@@ -189,7 +189,7 @@ class Weather:
 
     def weaken(self, nodes: list[int]) -> None:
         self.reach(self.args.at)
-        thieves = [self.cluster.spawn([self.args.cores[i]], [sys.executable, "-c", THIEF_PROGRAM]) for i in nodes]
+        thieves = [self.cluster.spawn([self.args.cores[i]], [sys.executable, "-c", THIEF_PROGRAM]) for i in nodes * THIEVES]
         self.reach(self.args.at + self.args.away)
         for thief in thieves:
             thief.kill()

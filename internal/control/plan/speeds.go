@@ -28,8 +28,11 @@ const (
 	// A checkpoint or a compaction fills any node for a few seconds. So each span is only a part of how a node has lately been,
 	// and an estimate stands for restSpans.
 	spanPart, restSpans = 0.25, 4
+	// But a node that is nearly full in two spans on end, while the others have swampedBy less waits, is judged by the last one, and at once.
+	swampedWait, swampedBy = 0.85, 0.5
 	// Speeds are multiples of speedStep, and but for such a node's they change only by more than speedSlack of themselves.
-	speedStep, speedSlack, leastSpeed, mostSpeed = 5, 0.1, 30, 200
+	// A quick node may turn slow at any moment, so it is not trusted with much more than its share.
+	speedStep, speedSlack, leastSpeed, mostSpeed = 5, 0.1, 30, 140
 	// Once no node's waits have reached calmWait for calmSpans, a minute, each speed takes a step back to the usual in every forgetSpans.
 	calmWait, calmSpans, forgetSpans = 0.3, 30, 3
 )
@@ -55,21 +58,26 @@ func (e Efforts) mean() (mean Effort) {
 
 func (e Efforts) nodes() []cluster.NodeID { return slices.Sorted(maps.Keys(e)) }
 
-func (e Efforts) pressed() []cluster.NodeID {
-	least := max(pressedWait, e.mean().Waited+pressedBy)
+func (e Efforts) pressed() []cluster.NodeID { return e.waitedAt(pressedWait, pressedBy) }
+
+func (e Efforts) swamped() []cluster.NodeID { return e.waitedAt(swampedWait, swampedBy) }
+
+func (e Efforts) waitedAt(least, overMean float64) []cluster.NodeID {
+	least = max(least, e.mean().Waited+overMean)
 	return slices.DeleteFunc(e.nodes(), func(id cluster.NodeID) bool { return e[id].Waited < least })
 }
 
 // Gauge turns efforts into speeds.
 type Gauge struct {
-	lately Efforts
+	last, lately Efforts
 	// These count the spans since some node's waits were long, and since the last estimate.
 	calm, rested int
 }
 
 // Next returns the speeds that follow from those in force and one more span, or nil if they stand.
 func (g *Gauge) Next(speeds cluster.Speeds, span Efforts) cluster.Speeds {
-	before := g.lately
+	before, last := g.lately, g.last
+	g.last = span
 	g.lately, g.calm, g.rested = Efforts{}, g.calm+1, g.rested+1
 	for id, now := range span {
 		was, known := before[id]
@@ -84,12 +92,17 @@ func (g *Gauge) Next(speeds cluster.Speeds, span Efforts) cluster.Speeds {
 	if g.calm >= calmSpans && g.calm%forgetSpans == 0 && len(speeds) > 0 {
 		return nearerUsual(speeds)
 	}
-	pressed := span.pressed()
-	if g.rested < restSpans || !slices.ContainsFunc(g.lately.pressed(), func(id cluster.NodeID) bool { return slices.Contains(pressed, id) }) {
+	if overlap(span.swamped(), last.swamped()) {
+		g.last, g.lately = nil, span
+	} else if g.rested < restSpans || !overlap(span.pressed(), g.lately.pressed()) {
 		return nil
 	}
 	g.rested = 0
 	return estimate(speeds, g.lately)
+}
+
+func overlap(a, b []cluster.NodeID) bool {
+	return slices.ContainsFunc(a, func(id cluster.NodeID) bool { return slices.Contains(b, id) })
 }
 
 func nearerUsual(speeds cluster.Speeds) cluster.Speeds {

@@ -67,7 +67,7 @@ func (r *race) run(length time.Duration) (handovers int) {
 		work, busy := r.demands()
 		most, span := slices.Max(slices.Collect(maps.Values(busy))), Efforts{}
 		for _, id := range slices.Sorted(maps.Keys(busy)) {
-			span[id] = Effort{work[id], min(0.95*math.Pow(r.offered*busy[id]/most*(1+0.03*r.chance.NormFloat64()), 4), 1)}
+			span[id] = Effort{work[id], min(0.98*math.Pow(r.offered*busy[id]/most*(1+0.03*r.chance.NormFloat64()), 4), 1)}
 		}
 		if r.spans++; r.bursts {
 			id := cluster.NodeID(r.spans/2%len(r.Nodes) + 1)
@@ -113,6 +113,15 @@ func TestLeadersFollowTheNodesSpeeds(t *testing.T) {
 	}
 }
 
+func TestAQuickNodeThatTurnsSlowIsRelievedAtOnce(t *testing.T) {
+	r := newRace(t, 9, 72, 1)
+	r.lose(inOrder, aZone...)
+	r.cores[1] = 1.6
+	r.require("a quick node", time.Minute, 20, 0.9)
+	r.cores[1] = 0.6
+	r.require("it turns slow", 12*time.Second, 24, 0.8)
+}
+
 func TestSpeedsMoveNoLeaderInVain(t *testing.T) {
 	for name, prepare := range map[string]func(t *testing.T) *race{
 		"a slow node that keeps up": func(t *testing.T) *race {
@@ -143,6 +152,6 @@ func TestSpeedsMoveNoLeaderInVain(t *testing.T) {
 func TestALargeClustersSlowestNodesLeadLess(t *testing.T) {
 	r := newRace(t, 72, 144, 1)
 	r.cores = map[cluster.NodeID]float64{7: 0.5, 30: 0.6, 51: 0.55}
-	r.require("three slow nodes", 20*time.Second, 10, 0.6)
-	r.require("they stay slow", time.Minute, 4, 0.74)
+	r.require("three slow nodes", 20*time.Second, 10, 0.8)
+	r.require("they stay slow", time.Minute, 4, 0.8)
 }

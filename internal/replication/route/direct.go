@@ -18,6 +18,14 @@ func (rt *Router) LikelyLeader(g cluster.GroupID) (_ cluster.NodeID, here bool) 
 	return 0, false
 }
 
+// MayBeLost reports whether a node is silent, or has lately been slow or failed to answer.
+func (rt *Router) MayBeLost(id cluster.NodeID) bool {
+	return id != rt.host.Self && (rt.slow.has(id) || rt.host.Peers.Unreachable(id))
+}
+
+// Self returns this node.
+func (rt *Router) Self() cluster.NodeID { return rt.host.Self }
+
 // RunOn is Run with one attempt, on one node.
 func (m *Method[Req, Resp]) RunOn(ctx context.Context, node cluster.NodeID, calls []Call[Req, Resp]) {
 	m.runOnce(calls, func(tasks []*task[Req, Resp]) { m.attemptOnLeader(ctx, hop{node: node}, tasks) })

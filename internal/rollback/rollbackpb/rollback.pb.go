@@ -1407,6 +1407,59 @@ func (x *News) GetTold() *StepRequest {
 	return nil
 }
 
+// Gift is an entry for a node to hold, and to pass on. From format 5.
+type Gift struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entry         *News                  `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Rows          []*Gift_Row            `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gift) Reset() {
+	*x = Gift{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gift) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gift) ProtoMessage() {}
+
+func (x *Gift) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gift.ProtoReflect.Descriptor instead.
+func (*Gift) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Gift) GetEntry() *News {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *Gift) GetRows() []*Gift_Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type StepResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The group is still at work, and is to be asked again.
@@ -1445,7 +1498,7 @@ type StepResponse struct {
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1510,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1523,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StepResponse) GetPending() bool {
@@ -1619,7 +1672,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1684,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1697,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Repair) GetCommit() uint64 {
@@ -1680,7 +1733,7 @@ type RepairRead struct {
 
 func (x *RepairRead) Reset() {
 	*x = RepairRead{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1745,7 @@ func (x *RepairRead) String() string {
 func (*RepairRead) ProtoMessage() {}
 
 func (x *RepairRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1758,7 @@ func (x *RepairRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRead.ProtoReflect.Descriptor instead.
 func (*RepairRead) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairRead) GetKey() string {
@@ -1739,7 +1792,7 @@ type RepairReads struct {
 
 func (x *RepairReads) Reset() {
 	*x = RepairReads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1804,7 @@ func (x *RepairReads) String() string {
 func (*RepairReads) ProtoMessage() {}
 
 func (x *RepairReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1817,7 @@ func (x *RepairReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReads.ProtoReflect.Descriptor instead.
 func (*RepairReads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairReads) GetRollback() string {
@@ -1793,7 +1846,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1858,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1871,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -1847,7 +1900,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1912,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1925,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -1899,7 +1952,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1964,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1977,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -1943,7 +1996,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2008,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2021,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -1989,7 +2042,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2054,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2067,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -2047,7 +2100,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2112,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2125,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -2135,7 +2188,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2200,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2213,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -2199,7 +2252,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2264,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2277,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -2299,7 +2352,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2364,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2377,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -2369,7 +2422,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2434,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2447,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -2436,7 +2489,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2501,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2514,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -2493,7 +2546,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2558,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2571,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -2564,7 +2617,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2629,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2642,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2631,7 +2684,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2696,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2709,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Undoers) GetId() string {
@@ -2686,7 +2739,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2751,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2764,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2753,7 +2806,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2818,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2831,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2834,7 +2887,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2899,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2912,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -2897,7 +2950,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2962,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +2975,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -2965,7 +3018,7 @@ type SharedKey struct {
 
 func (x *SharedKey) Reset() {
 	*x = SharedKey{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3030,7 @@ func (x *SharedKey) String() string {
 func (*SharedKey) ProtoMessage() {}
 
 func (x *SharedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3043,7 @@ func (x *SharedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedKey.ProtoReflect.Descriptor instead.
 func (*SharedKey) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SharedKey) GetKey() string {
@@ -3012,6 +3065,51 @@ func (x *SharedKey) GetTargets() uint64 {
 		return x.Targets
 	}
 	return 0
+}
+
+// It gives the entry to one node of each row, and that one to the rest of the row.
+type Gift_Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gift_Row) Reset() {
+	*x = Gift_Row{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gift_Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gift_Row) ProtoMessage() {}
+
+func (x *Gift_Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gift_Row.ProtoReflect.Descriptor instead.
+func (*Gift_Row) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *Gift_Row) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 var File_internal_rollback_rollbackpb_rollback_proto protoreflect.FileDescriptor
@@ -3142,7 +3240,12 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05CLOSE\x10\x05\"L\n" +
 	"\x04News\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x120\n" +
-	"\x04told\x18\x02 \x01(\v2\x1c.recant.rollback.StepRequestR\x04told\"\xcc\x04\n" +
+	"\x04told\x18\x02 \x01(\v2\x1c.recant.rollback.StepRequestR\x04told\"\x7f\n" +
+	"\x04Gift\x12+\n" +
+	"\x05entry\x18\x01 \x01(\v2\x15.recant.rollback.NewsR\x05entry\x12-\n" +
+	"\x04rows\x18\x02 \x03(\v2\x19.recant.rollback.Gift.RowR\x04rows\x1a\x1b\n" +
+	"\x03Row\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xcc\x04\n" +
 	"\fStepResponse\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
@@ -3287,7 +3390,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
@@ -3304,98 +3407,102 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*Stamp)(nil),                   // 12: recant.rollback.Stamp
 	(*StepRequest)(nil),             // 13: recant.rollback.StepRequest
 	(*News)(nil),                    // 14: recant.rollback.News
-	(*StepResponse)(nil),            // 15: recant.rollback.StepResponse
-	(*Repair)(nil),                  // 16: recant.rollback.Repair
-	(*RepairRead)(nil),              // 17: recant.rollback.RepairRead
-	(*RepairReads)(nil),             // 18: recant.rollback.RepairReads
-	(*Reads)(nil),                   // 19: recant.rollback.Reads
-	(*Verdict)(nil),                 // 20: recant.rollback.Verdict
-	(*Extent)(nil),                  // 21: recant.rollback.Extent
-	(*Refs)(nil),                    // 22: recant.rollback.Refs
-	(*Range)(nil),                   // 23: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 24: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 25: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 26: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 27: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 28: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 29: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 30: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 31: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 32: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 33: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 34: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 35: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 36: recant.rollback.ConflictResponse
-	(*SharedKey)(nil),               // 37: recant.rollback.SharedKey
-	nil,                             // 38: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 39: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 40: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 41: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 42: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 43: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 44: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 45: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 46: recant.v1.Change
-	(*recantpb.Error)(nil),          // 47: recant.v1.Error
-	(*recantpb.Count)(nil),          // 48: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 49: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 50: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 51: recant.v1.Conflict
+	(*Gift)(nil),                    // 15: recant.rollback.Gift
+	(*StepResponse)(nil),            // 16: recant.rollback.StepResponse
+	(*Repair)(nil),                  // 17: recant.rollback.Repair
+	(*RepairRead)(nil),              // 18: recant.rollback.RepairRead
+	(*RepairReads)(nil),             // 19: recant.rollback.RepairReads
+	(*Reads)(nil),                   // 20: recant.rollback.Reads
+	(*Verdict)(nil),                 // 21: recant.rollback.Verdict
+	(*Extent)(nil),                  // 22: recant.rollback.Extent
+	(*Refs)(nil),                    // 23: recant.rollback.Refs
+	(*Range)(nil),                   // 24: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 25: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 26: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 27: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 28: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 29: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 30: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 31: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 32: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 33: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 34: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 35: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 36: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 37: recant.rollback.ConflictResponse
+	(*SharedKey)(nil),               // 38: recant.rollback.SharedKey
+	(*Gift_Row)(nil),                // 39: recant.rollback.Gift.Row
+	nil,                             // 40: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 41: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 42: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 43: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 44: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 45: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 46: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 47: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 48: recant.v1.Change
+	(*recantpb.Error)(nil),          // 49: recant.v1.Error
+	(*recantpb.Count)(nil),          // 50: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 51: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 52: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 53: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	41, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	43, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
-	37, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
+	38, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
 	6,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
 	1,  // 4: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 5: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
 	4,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
 	1,  // 7: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
 	1,  // 8: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	42, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	43, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	44, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	45, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
 	0,  // 11: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
 	1,  // 12: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	19, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	44, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	16, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
-	20, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	20, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	46, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	17, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	21, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
 	14, // 18: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
 	13, // 19: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
-	19, // 20: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	44, // 21: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	16, // 22: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	20, // 23: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	44, // 24: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	17, // 25: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	45, // 26: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	45, // 27: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 28: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	36, // 29: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	46, // 30: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	4,  // 31: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	47, // 32: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	47, // 33: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	45, // 34: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 35: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 36: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	38, // 37: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	39, // 38: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	48, // 39: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 40: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	49, // 41: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	40, // 42: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	50, // 43: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 44: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	51, // 45: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	23, // 46: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 47: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	14, // 20: recant.rollback.Gift.entry:type_name -> recant.rollback.News
+	39, // 21: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
+	20, // 22: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	46, // 23: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	17, // 24: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	21, // 25: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	46, // 26: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	18, // 27: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	47, // 28: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	47, // 29: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 30: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	37, // 31: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	48, // 32: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	4,  // 33: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	49, // 34: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	49, // 35: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	47, // 36: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 37: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 38: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	40, // 39: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	41, // 40: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	50, // 41: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 42: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	51, // 43: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	42, // 44: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	52, // 45: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 46: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	53, // 47: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	24, // 48: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 49: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -3409,7 +3516,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,6 +110,9 @@ func (d *Driver) search(ctx context.Context, p *party, save bool) error {
 		d.searchCost += p.spent()
 	default:
 		d.searchCost = p.spent()
+		if d.groups.Turn > 0 { // there is a clock. The price knows nothing of slow groups, but the next search may meet fewer
+			d.searchCost = max(d.searchCost, min(int64(p.age()/unitOfCost), mostMispriced*d.searchCost))
+		}
 		d.lastSearch.Store(d.searchCost)
 		return d.closed(ctx, reports, p.save)
 	}

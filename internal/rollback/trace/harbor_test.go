@@ -215,10 +215,13 @@ func (h *harbor) sleep(ctx context.Context, until float64) {
 	wait.Sleep(ctx, time.Duration(math.Ceil(until*1e3))*time.Millisecond-time.Since(h.began))
 }
 
-// luck returns a factor whose median is 1. The order in which calls of one moment run alters all that follows, so a run that has bounds to keep has no luck.
-func (h *harbor) luck(of int, spread float64) float64 {
-	if !*harborRuns {
+// luck returns a factor whose median is 1.
+// The order in which calls of one moment run alters all that follows, so in a run that has bounds to keep, only a group's own share has luck, and always the same.
+func (h *harbor) luck(of int, spread float64, share bool) float64 {
+	if !*harborRuns && !share {
 		return 1
+	} else if !*harborRuns {
+		return math.Exp(spread * rand.New(rand.NewPCG(uint64(of), 1)).NormFloat64())
 	}
 	return math.Exp(spread * rand.New(rand.NewPCG(uint64(of)^h.seed, uint64(time.Since(h.began)))).NormFloat64())
 }
@@ -275,11 +278,14 @@ func (h *harbor) transmit(bytes, groups int) float64 {
 	return h.relayed
 }
 
-func (h *harbor) Give(ctx context.Context, groups []cluster.GroupID, entry *pb.News) {
+func (h *harbor) Give(ctx context.Context, entry *pb.News) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	e := h.readersOf(entry.GetTold())
-	e.held, h.entries[entry.GetName()] = h.transmit(entry.SizeVT(), len(groups)), e
+	// The busiest node sends three copies of all entries, and two nodes in turn send this one to a row each.
+	bytes := float64(entry.SizeVT())
+	h.out, h.bytes = max(h.out, h.now())+3*bytes/linkBytes, h.bytes+bytes
+	e.held, h.entries[entry.GetName()] = h.out+2*math.Sqrt(float64(h.nodes))*bytes/linkBytes+3*delaySeconds, e
 	h.sleep(ctx, e.held+h.turn().Seconds())
 }
 
@@ -309,7 +315,7 @@ func (h *harbor) Call(ctx context.Context, reqs Requests) (Replies, error) {
 	end, answered, news := 0.0, map[*harborGroup]float64{}, map[*pb.StepRequest][]*harborEntry{}
 	for id, req := range reqs {
 		g := h.byID[id]
-		at := max(arrives[req], g.led) + delaySeconds*h.luck(-1-int(id)%h.nodes, delaySpread)
+		at := max(arrives[req], g.led) + delaySeconds*h.luck(-1-int(id)%h.nodes, delaySpread, false)
 		if g.reply == nil || g.step != req.GetStep() || g.turn != req.GetTurn() {
 			if news[req] == nil {
 				news[req] = h.newsIn(req)
@@ -348,7 +354,7 @@ func (h *harbor) newsIn(req *pb.StepRequest) (run []*harborEntry) {
 func (h *harbor) begin(g *harborGroup, req *pb.StepRequest, news []*harborEntry, at float64) {
 	reply, work := h.handle(g, req, news)
 	// The constants are from nodes of four cores with two groups each. One of hundreds has half as many cores.
-	work *= h.luck(int(g.id), workSpread) * max(float64(len(h.groups))/float64(h.nodes)/map[bool]float64{false: 2, true: 1}[h.nodes >= 200], 1)
+	work *= h.luck(int(g.id), workSpread, req.GetDo() == pb.StepRequest_SEARCH) * max(float64(len(h.groups))/float64(h.nodes)/map[bool]float64{false: 2, true: 1}[h.nodes >= 200], 1)
 	if g.cold {
 		work *= map[bool]float64{true: coldShare, false: coldRest}[req.GetDo() == pb.StepRequest_SEARCH]
 	}

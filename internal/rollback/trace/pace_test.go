@@ -44,7 +44,7 @@ func (d *delayed) Groups() Groups {
 	return d.world.Groups()
 }
 
-func (d *delayed) Give(ctx context.Context, _ []cluster.GroupID, entry *pb.News) {
+func (d *delayed) Give(ctx context.Context, entry *pb.News) {
 	if wait.Sleep(ctx, d.delay(0, nil)) {
 		d.memory.Hold(entry)
 	}

@@ -39,6 +39,8 @@ type party struct {
 	calling map[cluster.GroupID]bool
 	// nextEntry is when the log may grow, while any are.
 	nextEntry time.Time
+	// large has the places of the entries that were given to the nodes.
+	large []int
 
 	account
 	story
@@ -55,7 +57,8 @@ var (
 )
 
 const (
-	// A log with no room is forgotten as it is heard, so it stays within mostAhead entries of the slowest group.
+	// The log stays within mostAhead large entries of most groups, which bounds those on their way. One with no room
+	// is forgotten as it is heard, so it stays within as many entries of the slowest.
 	mostAhead = 8
 	// The time between entries is a part in entriesPerWork of the longest work under way, up to longestGap. After a small one, shortWork is not counted.
 	entriesPerWork, longestGap, shortWork = 4, 200 * time.Millisecond, 500 * time.Millisecond
@@ -134,7 +137,7 @@ func (p *party) hangUp() {
 // give sends a large entry to the nodes, unless they have it.
 func (p *party) give(e *logged) {
 	if e.given == nil && e.bytes > cmp.Or(p.driver.SmallNews, smallEntry) && p.groups.Format.Has(format.HeldNews) {
-		e.given, p.sent = p.post.give(p.groups.IDs, e.News), p.sent+e.bytes*p.groups.sends()
+		e.given, p.sent = p.post.give(e.News), p.sent+e.bytes
 	}
 }
 
@@ -162,12 +165,14 @@ func (p *party) plan(mustSave func() bool) error {
 		}
 		named, atRest = p.survey()
 	}
-	heard := len(p.log.entries)
+	heard, lagging := len(p.log.entries), 0
 	for _, m := range p.members {
 		if m.reply != nil {
 			m.from = m.heard
 		}
-		heard = min(heard, m.from)
+		if heard = min(heard, m.from); len(p.large) >= mostAhead && m.from <= p.large[len(p.large)-mostAhead] {
+			lagging++
+		}
 	}
 	p.log.forget(heard)
 	switch ahead := len(p.log.entries) - heard; {
@@ -175,7 +180,7 @@ func (p *party) plan(mustSave func() bool) error {
 		if err := p.close(named, mustSave); err != nil {
 			return err
 		}
-	case (len(p.calling) == 0 || !p.nextEntry.After(time.Now())) && (p.log.room >= 0 || ahead < mostAhead):
+	case (len(p.calling) == 0 || !p.nextEntry.After(time.Now())) && 2*lagging <= len(p.members) && (p.log.room >= 0 || ahead < mostAhead):
 		p.grow(false)
 	}
 	if !p.closing && p.costsTooMuch() {
@@ -209,6 +214,8 @@ func (p *party) grow(atRest bool) bool {
 	}
 	if e.given == nil { // it may be a hop of a chain
 		longest -= shortWork
+	} else {
+		p.large = append(p.large, len(p.log.entries)-1)
 	}
 	p.nextEntry = now.Add(max(p.groups.timeToTell(e.bytes), min(longest/entriesPerWork, longestGap)))
 	return true

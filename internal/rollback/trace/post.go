@@ -14,7 +14,7 @@ import (
 type post interface {
 	send(g cluster.GroupID, req *pb.StepRequest)
 	// give returns a channel that is closed once the entry has reached all the nodes that it will.
-	give(groups []cluster.GroupID, entry *pb.News) <-chan struct{}
+	give(entry *pb.News) <-chan struct{}
 	// receive returns the answers that have come. It waits for the first until a time.
 	receive(until time.Time) []answer
 	// close gives up all that is under way.
@@ -61,11 +61,11 @@ func (c *calls) call(g cluster.GroupID, req *pb.StepRequest) (_ *pb.StepResponse
 	return replies[g], err
 }
 
-func (c *calls) give(groups []cluster.GroupID, entry *pb.News) <-chan struct{} {
+func (c *calls) give(entry *pb.News) <-chan struct{} {
 	given := make(chan struct{})
 	c.underWay.Go(func() {
 		defer close(given)
-		c.cluster.Give(c.ctx, groups, entry)
+		c.cluster.Give(c.ctx, entry)
 	})
 	return given
 }

@@ -19,6 +19,10 @@ const (
 	// Every node decodes every tainted version, and so many cost 1. So do so many bytes that the driver sends, at 200 MB a second.
 	decodedPerCost, bytesPerCost = 4, 80
 
+	// The nodes share the sending of a search's news, and none sends more than copiesOfGift of it.
+	copiesOfGift = 4
+	// With no fault, a search takes up to mostMispriced times its price.
+	mostMispriced = 3
 	// A search names about so many versions for each target and derived record.
 	versionsPerDamage = 2
 
@@ -33,12 +37,12 @@ func (g Groups) sharing() int64 { return int64(max(min(g.Nodes, len(g.IDs)), 1))
 
 func (g Groups) costOfTurns(turns int64) int64 { return turns * int64(g.Turn/unitOfCost) }
 
-// copies returns how many of a search's news leave the driver.
+// copies returns how many of a search's news leave the busiest node, as far as that takes time.
 func (g Groups) copies() int64 {
 	if !g.Format.Has(format.HeldNews) {
 		return int64(len(g.IDs))
 	}
-	return int64(g.sends())
+	return int64(min(g.sends(), copiesOfGift))
 }
 
 // timeToTell is about how long the driver takes to tell every group of an entry.

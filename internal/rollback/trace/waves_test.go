@@ -21,9 +21,9 @@ func newWaves(ctx context.Context, to Cluster) post { return &waves{ctx, to, Req
 
 func (w *waves) send(g cluster.GroupID, req *pb.StepRequest) { w.reqs[g] = req }
 
-func (w *waves) give(groups []cluster.GroupID, entry *pb.News) <-chan struct{} {
+func (w *waves) give(entry *pb.News) <-chan struct{} {
 	given := make(chan struct{})
-	w.cluster.Give(w.ctx, groups, entry)
+	w.cluster.Give(w.ctx, entry)
 	close(given)
 	return given
 }

@@ -245,7 +245,7 @@ func (w *world) Start(context.Context) (hlc.Timestamp, error) { return 1, w.faul
 func (w *world) AboutChanges(context.Context, store.Range) (int64, error) { return w.length, w.fault() }
 
 // Give misses some entries, if the world has faults.
-func (w *world) Give(_ context.Context, _ []cluster.GroupID, entry *pb.News) {
+func (w *world) Give(_ context.Context, entry *pb.News) {
 	if w.loseOneIn+w.failOneIn == 0 || w.rng.IntN(8) > 0 {
 		w.memory.Hold(entry)
 	}

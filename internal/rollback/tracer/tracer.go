@@ -73,7 +73,7 @@ type Tracer struct {
 	check       *route.Method[*pb.CheckRequest, *pb.CheckResponse]
 	unread      *route.Method[*pb.Stamp, *pb.Unread]
 	step, share *route.Method[*pb.StepRequest, *pb.StepResponse]
-	give        *route.Method[*pb.News, *pb.StepResponse]
+	give        *route.Method[*pb.Gift, *pb.StepResponse]
 	extent      *route.Method[*pb.Range, *pb.Extent]
 	conflict    *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
 	outcomes    *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
@@ -120,7 +120,7 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	s.watchers = term.NewLocal(terms, func(lead *term.Term) *watcher { return &watcher{lead: lead, running: make(chan struct{}, 1)} })
 	s.progress = route.Register(rt, "rollback.progress", route.Leader, s.handleProgress)
 	s.step = route.Register(rt, "rollback.step", route.Leader, s.handleStep).Shared(func(*pb.StepRequest) bool { return true })
-	s.give = route.Register(rt, "rollback.give", route.Leader, s.handleGive).Shared(func(*pb.News) bool { return true })
+	s.give = route.Register(rt, "rollback.give", route.AnyReplica, s.handleGive).Divided()
 	s.share = route.Register(rt, "rollback.share", route.Leader, s.handleShare)
 	s.watch = route.Register(rt, "rollback.watch", route.Leader, s.handleWatch).Divided()
 	s.check = route.Register(rt, "rollback.check", route.Leader, s.handleCheck)

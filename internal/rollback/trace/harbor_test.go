@@ -49,8 +49,8 @@ const (
 	// Those are medians, and the logarithm of each request's has the deviation workSpread. So with a message's delay.
 	workSpread, delaySeconds, delaySpread = 0.7, 3e-3, 1.1
 	linkBytes                             = 200e6
-	// A leader that begins cold takes so many times as long over its own share, and over the rest.
-	coldShare, coldRest = 10, 3
+	// A leader that begins cold takes so many times as long over its own share, with a deviation of its own, and over the rest.
+	coldShare, coldSpread, coldRest = 10, 0.3, 3
 	// A window has a READ, a BEGIN, a CLOSE and this many ROUNDs.
 	roundsPerWindow = 2
 	// A group has no leader for electionSeconds after a machine is lost, and replies after callSeconds at most.
@@ -353,11 +353,14 @@ func (h *harbor) newsIn(req *pb.StepRequest) (run []*harborEntry) {
 // begin starts a group's work on a request that arrives at a time.
 func (h *harbor) begin(g *harborGroup, req *pb.StepRequest, news []*harborEntry, at float64) {
 	reply, work := h.handle(g, req, news)
-	// The constants are from nodes of four cores with two groups each. One of hundreds has half as many cores.
-	work *= h.luck(int(g.id), workSpread, req.GetDo() == pb.StepRequest_SEARCH) * max(float64(len(h.groups))/float64(h.nodes)/map[bool]float64{false: 2, true: 1}[h.nodes >= 200], 1)
-	if g.cold {
-		work *= map[bool]float64{true: coldShare, false: coldRest}[req.GetDo() == pb.StepRequest_SEARCH]
+	share, spread := req.GetDo() == pb.StepRequest_SEARCH, workSpread
+	if g.cold && share {
+		work, spread = work*coldShare, coldSpread
+	} else if g.cold {
+		work *= coldRest
 	}
+	// The constants are from nodes of four cores with two groups each. One of hundreds has half as many cores.
+	work *= h.luck(int(g.id), spread, share) * max(float64(len(h.groups))/float64(h.nodes)/map[bool]float64{false: 2, true: 1}[h.nodes >= 200], 1)
 	for _, e := range news {
 		at = max(at, e.held)
 	}

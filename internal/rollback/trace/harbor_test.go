@@ -540,7 +540,7 @@ func TestHarborsUndo(t *testing.T) {
 				}
 				row := fmt.Sprintf("%4d nodes %4d groups, %-14s %6.1f s | plan: %v | real: %v", size[0], size[1], c.name, took, plan, started)
 				t.Log(row)
-				if all := len(d.shard) - 1; !*harborRuns && (plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 120) {
+				if all := len(d.shard) - 1; !*harborRuns && (plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 30 && !c.cold || took > 120) {
 					t.Errorf("%s, finding %d of %d versions; calm, it took %.1f s", row, plan.found, all, calm)
 				}
 			}

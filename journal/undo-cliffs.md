@@ -94,6 +94,8 @@ With few scans the groups still judge them, since one scan would otherwise bring
 
 ## What is next
 
+Points 1, 4, 5 and 7 were [taken up since](search-without-barriers.md). The chains were not deep.
+
 1. **The 90 s on 72 machines.** Fit the model to that run first: deep chains, and turns that wait for the slowest group. Then:
    - Find why healthy nodes lose their groups. Each loss costs a cold share and the whole log.
    - Log where a search's time goes: the first turn, the bulk, the chains and the close.

@@ -7,7 +7,7 @@ import (
 )
 
 // A search and windows are compared by the time that they take. The unit is what one core takes for a change in a window.
-// The prices are fitted in journal/search-for-taint.md and journal/undo-cliffs.md, and a wrong one costs only time.
+// The prices are fitted in journal/search-for-taint.md, undo-cliffs.md and search-without-barriers.md, and a wrong one costs only time.
 const (
 	unitOfCost = 400 * time.Nanosecond
 

@@ -19,6 +19,8 @@ const (
 	// The first round would like firstRoundKeyBytes for each key. Each group counts as leastKeys, so that
 	// one record of a few dozen kilobytes costs no second round.
 	firstRoundKeyBytes, leastKeys = 16 << 10, 4
+	// A person's second round has secondRoundKeyBytes, from the caller's share.
+	secondRoundKeyBytes = 64 << 10
 )
 
 // readRoom divides a read's memory between its groups, round by round.
@@ -47,9 +49,11 @@ func (r *readRoom) divide(ctx context.Context, round int, todo []part, fetched i
 			want = recantpb.MaxValueBytes
 		}
 		room = min(r.ticket.Room(want), want)
-	case round == 1 && r.keys > recantpb.MaxForegroundItems && left < r.keys:
-		// A batch of middling records should not queue for the most that so many keys could come to.
-		room = 2 * weight * fetched / (r.keys - left)
+	case round == 1 && (r.keys <= recantpb.MaxForegroundItems || left < r.keys):
+		// A read of middling records should not queue for the most that so many keys could come to. People would wait there for jobs' batches.
+		if room = weight * secondRoundKeyBytes; r.keys > recantpb.MaxForegroundItems {
+			room = 2 * weight * fetched / (r.keys - left)
+		}
 		if room <= maxRoundBytes && r.ticket.HoldRows(int64(fetched+room)) == nil {
 			break
 		}

@@ -68,9 +68,24 @@ At 5,000 the cores were full but nothing was refused, so the reserves were not k
 | 3,000, 400, 0 | 83% | 24; **172** | |
 | 2,000, 400, 40 | 85% | 26; **195** | 291 |
 
+**The final form was run only on a machine whose load was five times its cores,** once each, with 200,000 records. The drill itself was 6 to 32 ms late, so these show little.
+
+| 3,000 visits offered, gRPC | Carried | Saves' p99, s | First pages' p99, ms | The undo, s |
+| --- | --- | --- | --- | --- |
+| Before | 2,942 | 2.2 | 990 | 4.2 |
+| After, with 16,555 calls refused | 2,888 | **5.6** | 388 | 1.7 |
+
+There, 400 audits and 5 large pages a second beside 2,500 visits had a median of 720 ms and a p99 of **3 s**. The cores could not carry that much, and two lines do not help once cheap pages alone are too many.
+
+## People behind batches' memory
+
+On nine machines that were short of memory, people's reads waited 10 s and were refused. Queued batches held the spare memory, so a person's request of several keys had only 64 KiB, outgrew it, and queued behind a batch that needed most of the pool.
+Its second round now takes 64 KiB a key from the caller's share, with no queue (`TestAPersonsReadOfMiddlingRecordsDoesNotQueueBehindBatches`). That cause was read from the stacks and the code, and the run was not repeated. A replica's own pool can still make such a read wait.
+
 ## What is left
 
 - **4,000 visits with every gate was not reached.** The hottest key's commit must take about half as long on busy cores. Its steps each wait behind a burst of replies, so the next thing to try is to let Raft's messages pass those.
+- At twice the most that it carried, the first form kept 83% through gRPC and 68% through HTTP, against a target of 90%. The aim of 4 ms is meant to raise that, and needs a quiet run.
 - A visit that is refused several times waits for tens of seconds, as nothing remembers that it was.
 - An audit that names no key still asks every group, so among 72 machines its first page waits for the slowest. A hedge comes only after four times the usual wait. Nothing was done about that.
 - A caller with over 32 slow searches for each core still holds up its own cheap pages.

@@ -49,9 +49,15 @@ While the zone was away each node was 83 to 88% busy, and had a batch waiting fo
 So the scheduler withholds nothing. A batch is answered when its slowest part is, and a job has only so many in flight, so they all queue at one node and then at another ([idle-cores](idle-cores.md)).
 With cold data a second cause is possible: only nine turns for each core may wait for the disk. `recant_batch_held_seconds_total` would show that, and has not been read there yet.
 
+## Only copies and watching yield
+
+[strain-yield.patch](strain-yield.patch) is a smaller design: under strain, copies and the watching of finished rollbacks keep a quarter of their reserves. A running undo, exports and `recant verify` keep theirs, so it should have neither fault of the first patch.
+**It compiles, and has not been run,** so it stays out. Without it the drops remain. Two runs of the first command above, on a very busy machine, dropped 129,500 and, with gentler catching up, 136,000. Of those, 122,000 and 118,000 came after the return.
+The six nodes that stayed were then 81 to 92% busy. The second run also dropped 18,000 before the return, which no yielding of copies would cure.
+
 ## What is next
 
 1. **Give jobs their share without the undo's.** Leave the classes of a running undo out of the patch's count, so that only copies and watching yield, and leave exports their turns. Or favour jobs only while the undo is ahead of its pace.
 2. **Find the bad second of a return, and of a split.** It is not the marks. A return's comes in its first seconds, while the node catches up.
 3. Time each change by itself, and even leaders at 72 groups.
-4. People's reads off the beat, and from followers. Then overload that feeds itself.
+4. Run the smaller patch, against the undo's gate and `recant verify` too.

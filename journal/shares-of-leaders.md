@@ -41,8 +41,9 @@ With two groups for each node, only a node at about two thirds can be relieved a
 - **A node that had handed over as much slower still counted as leading.** Its neighbour led 23 groups of 72, was rightly found to be quick, and was never relieved. Groups were also passed to such a node, which refused them. It now says that it stands aside, and counts as lost.
 - **A quick node may turn slow.** In a later run one led 20 of its 24 groups when its host took half its cores, and the averages needed 25 s to move six. Speeds are now capped at 140%, and a node that is swamped for two spans is judged at once. Only the planner's test has played that.
 
-**Its gain in changes a second has not been shown.** No run on separate machines had a control. On one machine, `weather.py weak --groups 72 --rate 0` with one thief gave 79,000 and 74,900 with shares and 70,400 without,
-but the weak node hardly held the others up, and at most one group moved. So that is noise, and the script now has two thieves.
+**Its gain rests on one run.** No run on separate machines had a control. On one machine, `weather.py weak --groups 72 --rate 0` with one thief gave 79,000 and 74,900 with shares and 70,400 without,
+but the weak node hardly held the others up, and at most one group moved. So that is noise.
+With two thieves, as the script now has, one checked run carried 68,400 a second, between two without shares at 62,100 and 61,700. The weak node then led four groups in place of eight. These builds lacked the last change above.
 
 ## A zone's return
 

@@ -64,6 +64,8 @@ All six nodes ran on one 32-core virtual machine that was overloaded with other 
 | Two switches | 3.4 s, and 7.0 s amid splits. Calls waited for about 2.1 s. Some mirrors that lagged then took short copies |
 | Bytes between the regions | 201 MB, for 502 MB of log |
 
+The cost to the serving region is not yet measured: on that machine, runs of one build differed by more than the 10% that is allowed.
+
 An outage of an hour was not run. The simulation has one of 100 s, with the log kept and without.
 
 ## Wrong guesses

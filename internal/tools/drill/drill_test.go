@@ -76,7 +76,11 @@ func runDrill(t *testing.T, args string) drill.Report {
 	t.Helper()
 	r := runRight(t, args)
 	wantHarborsDamage(t, r)
-	if c := r.Checked; c.Changes < r.Records+r.Changes+r.Reverted || c.AuditRows <= c.Changes || c.Reads < r.Changes || c.Conflicts == 0 {
+	kept := r.Records + r.Changes + r.Reverted
+	if r.Lost != nil { // in a takeover
+		kept -= r.Lost.Writes
+	}
+	if c := r.Checked; c.Changes < kept || c.AuditRows <= c.Changes || c.Reads < r.Changes || c.Conflicts == 0 {
 		t.Errorf("after %d changes, it checked only %+v", r.Changes, c)
 	}
 	return r

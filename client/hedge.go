@@ -11,6 +11,8 @@ import (
 
 // A leader that stands still, or is slower than the rest, would hold up every reader of its keys. So a person's read that is late
 // is sent to a follower too, and the first answer counts. The follower makes sure of its own answer with a majority.
+//
+// A leader that has meanwhile answered other calls gets twice as long. Near the peak a tenth of the reads would otherwise be hedged.
 
 // hedges reports whether reads for a purpose may be.
 func (c *Client) hedges(which lane, why purpose) bool {
@@ -24,6 +26,8 @@ type hedging struct {
 	timer  *time.Timer
 	due    <-chan time.Time
 	spares []*part
+	// looks counts the times that the timer was due.
+	looks int
 }
 
 // maxHedges of a part are made, one after another, each to another follower.
@@ -62,8 +66,13 @@ func (h *hedging) nextAnswer(ctx context.Context, done <-chan answer, parts ...*
 
 func (h *hedging) hedge(parts ...*part) {
 	c, again := h.client, false
+	h.looks++
 	for _, p := range parts {
 		if p.answered || p.channel == nil {
+			continue
+		}
+		if h.looks == 1 && p.channel.replies.Load() != p.repliesBefore { // it is only busy, so far
+			again = true
 			continue
 		}
 		follower := h.followerFor(p)

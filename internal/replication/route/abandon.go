@@ -43,13 +43,17 @@ type watchedCall struct {
 	awaited bool
 }
 
-// untilReplaced returns a context for a call to a leader.
-func (rt *Router) untilReplaced(ctx context.Context, node cluster.NodeID, parts []*wire.Part, awaited bool) (context.Context, context.CancelFunc) {
+func (rt *Router) callsTo(node cluster.NodeID) *lateCalls {
 	entry, ok := rt.late.Load(node)
 	if !ok {
 		entry, _ = rt.late.LoadOrStore(node, &lateCalls{calls: map[*watchedCall]bool{}})
 	}
-	late, call := entry.(*lateCalls), &watchedCall{parts: parts, awaited: awaited}
+	return entry.(*lateCalls)
+}
+
+// untilReplaced returns a context for a call to a leader.
+func (rt *Router) untilReplaced(ctx context.Context, node cluster.NodeID, parts []*wire.Part, awaited bool) (context.Context, context.CancelFunc) {
+	late, call := rt.callsTo(node), &watchedCall{parts: parts, awaited: awaited}
 	call.ctx, call.cancel = context.WithCancel(ctx)
 	timer := time.AfterFunc(watchAfter, func() {
 		if watching := late.add(call); watching != nil {

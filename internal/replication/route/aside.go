@@ -7,6 +7,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hedge"
+	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 )
 
@@ -65,8 +66,11 @@ func (m *Method[Req, Resp]) attemptOnLeader(ctx context.Context, to hop, tasks [
 		m.attempt(ctx, to, tasks)
 		return
 	}
-	took, _ := race(ctx, tasks, a.policy.After(), func(ctx context.Context) { m.attempt(ctx, to, tasks) }, func(ctx context.Context) []*task[Req, Resp] {
-		if !a.policy.Allow() {
+	after, ended := a.policy.After(), &m.router.callsTo(to.node).ended
+	before := ended.Load()
+	took, _ := race(ctx, tasks, after, func(ctx context.Context) { m.attempt(ctx, to, tasks) }, func(ctx context.Context) []*task[Req, Resp] {
+		// A leader that has meanwhile answered other calls is only busy, and gets twice as long.
+		if ended.Load() != before && !wait.Sleep(ctx, after) || !a.policy.Allow() {
 			return nil
 		}
 		spares := make([]*task[Req, Resp], len(tasks))

@@ -15,6 +15,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [transports](transports.md) | Our own servers for gRPC and plain HTTP calls |
 | [witnesses](witnesses.md) | A read in one round trip, with no lease |
 | [shedding](shedding.md) | Crowds at one key, refusing single calls, and cheap pages beside costly ones |
+| [reads-without-the-leader](reads-without-the-leader.md) | A follower answers when the leader is late, with no clock |
+| [reads-off-the-beat](reads-off-the-beat.md) | Early probes against witnesses and a lease |
 | [single-calls](single-calls.md) | Stock callers under load: the hottest key, the second hop, and Python's routes |
 | [interfaces](interfaces.md) | Single edits on busy keys, and the gaps between interfaces |
 | [scheduler](scheduler.md) | One queue for all work that can wait, and one thread a core |

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 )
 
@@ -93,5 +94,17 @@ func TestALeaderThatHasYetToApplyItsSealConfirmsNothing(t *testing.T) {
 		requireUnconfirmed(t, outcome)
 		r.applyNext(t, &wire.Membership{Voters: []uint32{1, 2, 3}, Seal: &wire.Seal{}})
 		requireOutcome(t, outcome, ErrNotLeader)
+	})
+}
+
+func TestWitnessesConfirmNoReadBeforeARecoverysRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := leading(t)
+		recovered := *r.host.Layout()
+		recovered.Version, recovered.Recoveries = recovered.Version+1, []cluster.Recovery{{At: 1}}
+		r.host.View.Offer(&recovered)
+		if _, _, err := r.AskWitnesses(0); !errors.Is(err, ErrNotLeader) {
+			t.Errorf("the group awaits its repair, and a read with witnesses gets %v", err)
+		}
 	})
 }

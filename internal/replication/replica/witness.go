@@ -42,7 +42,7 @@ type Witnesses struct {
 // AskWitnesses is AskToConfirm with no probe. What is read after Wait counts only once it has its witnesses.
 // A testimony that has been given already, if there is one, is not asked for again.
 func (r *Replica) AskWitnesses(given Testimony) (Confirmation, Witnesses, error) {
-	l := r.lead.Load()
+	l := r.serving()
 	if l == nil {
 		return Confirmation{}, Witnesses{}, ErrNotLeader
 	}

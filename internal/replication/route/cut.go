@@ -69,7 +69,7 @@ func startStamp(ctx context.Context, r *replica.Replica, req *wire.StampRequest)
 
 // askToConfirm sends a probe only if the asking node has no other way to its witnesses.
 func askToConfirm(r *replica.Replica, req *wire.StampRequest) (replica.Confirmation, replica.Witnesses, error) {
-	if (req.Testimony != 0 || req.FindsWitness) && !r.AwaitsRepair() {
+	if req.Testimony != 0 || req.FindsWitness {
 		if c, lacks, err := r.AskWitnesses(req.Testimony); lacks.Needed == 0 || lacks.Needed == 1 && req.FindsWitness {
 			return c, lacks, err
 		}

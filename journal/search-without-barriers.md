@@ -80,11 +80,13 @@ Here all the groups share the cores, so these show little of what slow machines 
 
 | The plan, in seconds | In lock-step | Own calls, and held entries | And passed on by the nodes |
 | --- | --- | --- | --- |
-| Calm | 12.5 | 9.0 | 9.3, for the search alone |
-| Each node paused for an eighth of the time | 103, with a new driver | 13.8 | |
+| Calm | 12.5 | 9.0 | 10.6 |
+| Each node paused for an eighth of the time | 103, with a new driver | 13.8 | 15.6 |
 | A zone paused for 10 s | **10.7**, with a new driver and no rejoin | 17.2 | 13.7 |
+| A node killed every 5 s; the driver killed | | | 9.4; 9.1 |
+| Nearly every group split at once | | | **26**: 276 rejoined, and 42 times a node lacked an entry |
 
-Without the added versions, the middle design took 5.1 s calm, 4.8 with a node killed, 4.4 with the driver killed, and 6.5 with a zone paused.
+The start, after 450,000 more changes, took 1.1 s. Without the added versions, the middle design took 5.1 s calm, 4.8 with a node killed, 4.4 with the driver killed, and 6.5 with a zone paused.
 
 One group of true size, with 7 million changes, heard of 8 million versions in 0.37 s of CPU, where decoding them whole took 0.72. A cold page cache added 0.8 and 0.9 s to its search, where it had added 1.7 and 1.6.
 

@@ -115,7 +115,7 @@ def zone(c: Cluster, _: str, over: threading.Event) -> None:
 
 
 def split(c: Cluster, _: str, __: threading.Event) -> None:
-    """Four groups are split."""
+    """The groups are split."""
     c.run("cluster", "set", "--least-groups", len(c.call("GET", "/v1/routes")["groups"]) + 4)
 
 

@@ -16,6 +16,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -134,7 +135,7 @@ func (p processes) undo(b *testing.B, job string, dry bool) *recantpb.Rollback {
 	if testing.Verbose() {
 		for _, n := range p.Nodes {
 			log, _ := os.ReadFile(p.LogPath(n.Name))
-			for _, phase := range regexp.MustCompile(status.GetId()+`.* (phase=.*)`).FindAllSubmatch(log, -1) {
+			for _, phase := range regexp.MustCompile(status.GetId()+`.* ((phase|way)=.*)`).FindAllSubmatch(log, -1) {
 				b.Logf("%s", phase[1])
 			}
 		}
@@ -191,6 +192,42 @@ func BenchmarkUnitsOnProcesses(b *testing.B) {
 			p.write(b, len(edits), 1, func(i int) client.Write { return patchBy("clerk", key(edits[i])) })
 			if counts, left := p.undo(b, job, false).GetCounts(), uint64(len(edited)*way.each); counts.GetConflict() != left || counts.GetReverted() != uint64(*size)-left {
 				b.Fatalf("the counts are %v, with %d records edited", counts, len(edited))
+			}
+		})
+	}
+}
+
+// BenchmarkScansOnProcesses undoes a job that changed one record in ten. A third as many reports were written since, each from one record,
+// and a tenth of those were bad. They declare that by its version, by a scan of its key, or by a lookup of its field.
+func BenchmarkScansOnProcesses(b *testing.B) {
+	p := startProcesses(b)
+	for _, way := range []string{"none", "scans", "lookups"} {
+		b.Run(way, func(b *testing.B) {
+			job := fmt.Sprint("job", rand.Uint32())
+			key := func(i int) string { return fmt.Sprintf("%s/%010d", job, i) }
+			p.write(b, *size, 1, func(i int) client.Write { return creation(key(10*i), 10*i) })
+			bad := p.write(b, *size, 1, func(i int) client.Write { return patchBy(job, key(10*i)) })
+			last, sources, derived := slices.Max(bad), make([]int, *size/3), uint64(0)
+			for i := range sources {
+				if sources[i] = 1 + rand.IntN(10**size-1); sources[i]%10 == 0 {
+					derived++
+				}
+			}
+			time.Sleep(time.Duration(len(sources))) // so that each has a moment of its own in the past
+			p.write(b, len(sources), 1, func(i int) client.Write {
+				report, n, asOf := creation(fmt.Sprintf("report/%s/%d", job, i), i), sources[i], last+client.Version(i)
+				switch {
+				case way == "scans":
+					report.Scans = []client.ScanRange{{Prefix: job + "/", After: key(n - 1), Through: key(n), AsOf: asOf}}
+				case way == "lookups":
+					report.Scans = []client.ScanRange{{Prefix: job + "/", Field: "n", Equals: fmt.Sprint(n), AsOf: asOf}}
+				case n%10 == 0:
+					report.Reads = []client.Ref{{Key: key(n), Version: bad[n/10]}}
+				}
+				return report
+			})
+			if counts := p.undo(b, job, false).GetCounts(); counts.GetDerived() != derived {
+				b.Fatalf("the counts are %v, and %d are derived", counts, derived)
 			}
 		})
 	}

@@ -32,7 +32,7 @@ const (
 	ShortHashes Feature = 5
 	// StandIns lets a group's new leader go on with a search before it has repeated the last one's work.
 	StandIns Feature = 5
-	// JoinedScans has the driver judge a search's scans, where there are many.
+	// JoinedScans has the driver judge a search's scans and lookups, where there are many.
 	JoinedScans Feature = 5
 	// SpreadUnits has the groups' leaders link and revert units for the driver, and a status ask how far linking has come.
 	SpreadUnits Feature = 5

@@ -87,13 +87,36 @@ func (j *Judge) First(c Case) ([]string, error) {
 			return nil, err
 		}
 		for _, s := range spells {
-			t.accuse(key, s, open)
+			t.places(s, func(sortKey string, from, until hlc.Timestamp) { open.settle(sortKey, key, from, until) })
 		}
 		if open.count == 0 {
 			break
 		}
 	}
 	return open.first, nil
+}
+
+// Places is for a caller that has the lookups elsewhere, none of them after latest. For each of a case's keys in turn, it visits each sort key
+// by which a lookup of a field reads it, and between which moments. The keys may come in any order.
+func Places(c Case, field string, latest hlc.Timestamp, visit func(sortKey string, from, until hlc.Timestamp)) error {
+	path, err := jsondoc.ParseName(field)
+	if err != nil {
+		return err
+	}
+	for key, spells := range c.Keys {
+		var t trail
+		if err := t.extend(c, key, path, spells[0].From, latest); err != nil {
+			return err
+		}
+		for _, s := range spells {
+			t.places(s, func(sortKey string, from, until hlc.Timestamp) {
+				if sortKey != "" && from <= latest && from < until {
+					visit(sortKey, from, until)
+				}
+			})
+		}
+	}
+	return nil
 }
 
 // trail is a run of one key's versions, from the one before its first taint.
@@ -158,8 +181,8 @@ func (t *trail) extend(c Case, key string, path []string, firstTainted, moment h
 	return c.Pace()
 }
 
-// accuse settles the lookups that read the key during one of its spells.
-func (t *trail) accuse(key string, s Spell, open *openLookups) {
+// places visits each sort key by which a lookup reads the key during one of its spells, and between which moments. An empty one has no place.
+func (t *trail) places(s Spell, visit func(sortKey string, from, until hlc.Timestamp)) {
 	placeOf := func(version hlc.Timestamp) int32 {
 		return int32(sort.Search(len(t.steps), func(i int) bool { return t.steps[i].version >= version }))
 	}
@@ -167,11 +190,11 @@ func (t *trail) accuse(key string, s Spell, open *openLookups) {
 	if int(end) < len(t.steps) {
 		until = t.steps[end].commit
 	}
-	if begin == end || until <= open.earliest {
+	if begin == end {
 		return
 	}
 	// The place that it had at one step counts from another.
-	count := func(had, from int32) { open.settle(t.steps[had].sortKey, key, t.steps[from].commit, until) }
+	count := func(had, from int32) { visit(t.steps[had].sortKey, t.steps[from].commit, until) }
 	count(begin-1, begin)
 	for _, i := range between(t.moves, begin, end) {
 		count(i, i)

@@ -62,7 +62,7 @@ func summarize(tree []asked) (highest string) {
 
 // settle makes a key the verdict of the lookups that have its place, and whose moments are from one time up to another.
 func (o *openLookups) settle(sortKey, key string, from, until hlc.Timestamp) {
-	if sortKey != "" && from <= o.latest {
+	if sortKey != "" && from <= o.latest && o.earliest < until {
 		o.settleIn(o.ranges, sortKey+key, key, from, until)
 	}
 }

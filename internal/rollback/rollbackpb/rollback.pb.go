@@ -82,7 +82,7 @@ func (x StepRequest_Do) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepRequest_Do.Descriptor instead.
 func (StepRequest_Do) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Pass names one run over a rollback's targets: the dry one or the real one. Each has its own rows.
@@ -309,6 +309,75 @@ func (x *Links) GetSingles() bool {
 	return false
 }
 
+// JoinedField is one that some lookups were of, between two moments.
+type JoinedField struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Field         string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	Earliest      uint64                 `protobuf:"fixed64,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Latest        uint64                 `protobuf:"fixed64,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinedField) Reset() {
+	*x = JoinedField{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinedField) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinedField) ProtoMessage() {}
+
+func (x *JoinedField) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinedField.ProtoReflect.Descriptor instead.
+func (*JoinedField) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JoinedField) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *JoinedField) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *JoinedField) GetEarliest() uint64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *JoinedField) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
 type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Actor string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -321,7 +390,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +402,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +415,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{3}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Author) GetActor() string {
@@ -407,7 +476,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +488,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +501,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{4}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tally) GetCursor() uint64 {
@@ -571,7 +640,7 @@ type UnitOfBatch struct {
 
 func (x *UnitOfBatch) Reset() {
 	*x = UnitOfBatch{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +652,7 @@ func (x *UnitOfBatch) String() string {
 func (*UnitOfBatch) ProtoMessage() {}
 
 func (x *UnitOfBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +665,7 @@ func (x *UnitOfBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnitOfBatch.ProtoReflect.Descriptor instead.
 func (*UnitOfBatch) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnitOfBatch) GetBatch() uint32 {
@@ -629,7 +698,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +710,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +723,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decisions) GetEdited() []string {
@@ -715,7 +784,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +796,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +809,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DecideRequest) GetPass() *Pass {
@@ -798,7 +867,7 @@ type TallyRequest struct {
 
 func (x *TallyRequest) Reset() {
 	*x = TallyRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +879,7 @@ func (x *TallyRequest) String() string {
 func (*TallyRequest) ProtoMessage() {}
 
 func (x *TallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +892,7 @@ func (x *TallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyRequest.ProtoReflect.Descriptor instead.
 func (*TallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TallyRequest) GetPass() *Pass {
@@ -861,7 +930,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +942,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +955,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomesRequest) GetPass() *Pass {
@@ -942,7 +1011,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1023,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1036,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutcomesResponse) GetKeys() []*recantpb.KeyOutcome {
@@ -993,7 +1062,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1074,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1087,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stamp) GetStamp() uint64 {
@@ -1071,12 +1140,14 @@ type StepRequest struct {
 	Repairs  []*Repair             `protobuf:"bytes,30,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	Verdicts []*Verdict            `protobuf:"bytes,21,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The rest are from format 5.
-	// For SEARCH: the scans that are not lookups are to come as plain_scans, however many there are.
+	// For SEARCH: the scans and lookups are to come as joined_scans, however many there are.
 	Join bool `protobuf:"varint,32,opt,name=join,proto3" json:"join,omitempty"`
 	// For SEARCH: an earlier leader has named the group's own share, so it looks only for the readers of news. It is never closed.
 	OnlyReaders bool `protobuf:"varint,38,opt,name=only_readers,json=onlyReaders,proto3" json:"only_readers,omitempty"`
 	// For ROUND: from now on, replies are to have the periods of the tainted versions under these prefixes.
 	PeriodsUnder []string `protobuf:"bytes,33,rep,name=periods_under,json=periodsUnder,proto3" json:"periods_under,omitempty"`
+	// With that or in its place: they are to have the placings of the tainted keys, for these.
+	Fields []*JoinedField `protobuf:"bytes,60,rep,name=fields,proto3" json:"fields,omitempty"`
 	// For ROUND: the first tainted versions that some plain scans read.
 	Hits []byte `protobuf:"bytes,34,opt,name=hits,proto3" json:"hits,omitempty"`
 	// For ROUND: how many of its last bytes each hash in tainted lacks. Replies then say what they have relied on.
@@ -1093,7 +1164,7 @@ type StepRequest struct {
 
 func (x *StepRequest) Reset() {
 	*x = StepRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1176,7 @@ func (x *StepRequest) String() string {
 func (*StepRequest) ProtoMessage() {}
 
 func (x *StepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1189,7 @@ func (x *StepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
 func (*StepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepRequest) GetDo() StepRequest_Do {
@@ -1317,6 +1388,13 @@ func (x *StepRequest) GetPeriodsUnder() []string {
 	return nil
 }
 
+func (x *StepRequest) GetFields() []*JoinedField {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
 func (x *StepRequest) GetHits() []byte {
 	if x != nil {
 		return x.Hits
@@ -1365,7 +1443,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1455,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1468,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *News) GetName() uint64 {
@@ -1418,7 +1496,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1508,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1521,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Gift) GetEntry() *News {
@@ -1486,10 +1564,11 @@ type StepResponse struct {
 	Verdicts []*Verdict            `protobuf:"bytes,12,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// These are for a search, from format 5. With more, they did not all fit.
 	// Versions that were read and were taken for tainted ones by part of their hashes, with the whole hashes.
-	Relied     []byte `protobuf:"bytes,25,opt,name=relied,proto3" json:"relied,omitempty"`
-	PlainScans []byte `protobuf:"bytes,22,opt,name=plain_scans,json=plainScans,proto3" json:"plain_scans,omitempty"`
-	Periods    []byte `protobuf:"bytes,23,opt,name=periods,proto3" json:"periods,omitempty"`
-	More       bool   `protobuf:"varint,24,opt,name=more,proto3" json:"more,omitempty"`
+	Relied      []byte `protobuf:"bytes,25,opt,name=relied,proto3" json:"relied,omitempty"`
+	JoinedScans []byte `protobuf:"bytes,22,opt,name=joined_scans,json=joinedScans,proto3" json:"joined_scans,omitempty"`
+	Periods     []byte `protobuf:"bytes,23,opt,name=periods,proto3" json:"periods,omitempty"`
+	Placings    []byte `protobuf:"bytes,60,opt,name=placings,proto3" json:"placings,omitempty"`
+	More        bool   `protobuf:"varint,24,opt,name=more,proto3" json:"more,omitempty"`
 	// The node does not hold some of the request's news, so the group has heard none of it.
 	Lacks         bool `protobuf:"varint,26,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1498,7 +1577,7 @@ type StepResponse struct {
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1589,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1602,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StepResponse) GetPending() bool {
@@ -1631,9 +1710,9 @@ func (x *StepResponse) GetRelied() []byte {
 	return nil
 }
 
-func (x *StepResponse) GetPlainScans() []byte {
+func (x *StepResponse) GetJoinedScans() []byte {
 	if x != nil {
-		return x.PlainScans
+		return x.JoinedScans
 	}
 	return nil
 }
@@ -1641,6 +1720,13 @@ func (x *StepResponse) GetPlainScans() []byte {
 func (x *StepResponse) GetPeriods() []byte {
 	if x != nil {
 		return x.Periods
+	}
+	return nil
+}
+
+func (x *StepResponse) GetPlacings() []byte {
+	if x != nil {
+		return x.Placings
 	}
 	return nil
 }
@@ -1672,7 +1758,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1770,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1783,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Repair) GetCommit() uint64 {
@@ -1733,7 +1819,7 @@ type RepairRead struct {
 
 func (x *RepairRead) Reset() {
 	*x = RepairRead{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1831,7 @@ func (x *RepairRead) String() string {
 func (*RepairRead) ProtoMessage() {}
 
 func (x *RepairRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1844,7 @@ func (x *RepairRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRead.ProtoReflect.Descriptor instead.
 func (*RepairRead) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairRead) GetKey() string {
@@ -1792,7 +1878,7 @@ type RepairReads struct {
 
 func (x *RepairReads) Reset() {
 	*x = RepairReads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1890,7 @@ func (x *RepairReads) String() string {
 func (*RepairReads) ProtoMessage() {}
 
 func (x *RepairReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1903,7 @@ func (x *RepairReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReads.ProtoReflect.Descriptor instead.
 func (*RepairReads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairReads) GetRollback() string {
@@ -1846,7 +1932,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1944,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1957,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -1900,7 +1986,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1998,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2011,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -1952,7 +2038,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2050,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2063,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -1996,7 +2082,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2094,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2107,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -2042,7 +2128,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2140,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2153,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -2100,7 +2186,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2198,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2211,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -2188,7 +2274,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2286,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2299,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -2252,7 +2338,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2350,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2363,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -2352,7 +2438,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2450,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2463,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -2422,7 +2508,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2520,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2533,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -2489,7 +2575,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2587,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2600,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -2546,7 +2632,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2644,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2657,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -2617,7 +2703,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2715,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2728,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2684,7 +2770,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2782,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2795,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Undoers) GetId() string {
@@ -2739,7 +2825,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2837,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2850,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2806,7 +2892,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2904,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2917,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2887,7 +2973,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2985,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2998,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -2950,7 +3036,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3048,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3061,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -3018,7 +3104,7 @@ type SharedKey struct {
 
 func (x *SharedKey) Reset() {
 	*x = SharedKey{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3116,7 @@ func (x *SharedKey) String() string {
 func (*SharedKey) ProtoMessage() {}
 
 func (x *SharedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3129,7 @@ func (x *SharedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedKey.ProtoReflect.Descriptor instead.
 func (*SharedKey) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{37}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SharedKey) GetKey() string {
@@ -3077,7 +3163,7 @@ type Gift_Row struct {
 
 func (x *Gift_Row) Reset() {
 	*x = Gift_Row{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3175,7 @@ func (x *Gift_Row) String() string {
 func (*Gift_Row) ProtoMessage() {}
 
 func (x *Gift_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3188,7 @@ func (x *Gift_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift_Row.ProtoReflect.Descriptor instead.
 func (*Gift_Row) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Gift_Row) GetNodes() []uint32 {
@@ -3132,7 +3218,12 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x06R\x02at\x12\x14\n" +
 	"\x05extra\x18\x03 \x01(\bR\x05extra\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x18\n" +
-	"\asingles\x18\x05 \x01(\bR\asingles\"F\n" +
+	"\asingles\x18\x05 \x01(\bR\asingles\"o\n" +
+	"\vJoinedField\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\x12\x1a\n" +
+	"\bearliest\x18\x03 \x01(\x06R\bearliest\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x06R\x06latest\"F\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x14\n" +
@@ -3190,7 +3281,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xe7\b\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\x9d\t\n" +
 	"\vStepRequest\x12/\n" +
 	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
 	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
@@ -3223,7 +3314,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\bverdicts\x18\x15 \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\x12\x12\n" +
 	"\x04join\x18  \x01(\bR\x04join\x12!\n" +
 	"\fonly_readers\x18& \x01(\bR\vonlyReaders\x12#\n" +
-	"\rperiods_under\x18! \x03(\tR\fperiodsUnder\x12\x12\n" +
+	"\rperiods_under\x18! \x03(\tR\fperiodsUnder\x124\n" +
+	"\x06fields\x18< \x03(\v2\x1c.recant.rollback.JoinedFieldR\x06fields\x12\x12\n" +
 	"\x04hits\x18\" \x01(\fR\x04hits\x12\x19\n" +
 	"\bhash_cut\x18% \x01(\rR\ahashCut\x12)\n" +
 	"\x04news\x18' \x03(\v2\x15.recant.rollback.NewsR\x04news\x12\x1f\n" +
@@ -3245,7 +3337,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.recant.rollback.NewsR\x05entry\x12-\n" +
 	"\x04rows\x18\x02 \x03(\v2\x19.recant.rollback.Gift.RowR\x04rows\x1a\x1b\n" +
 	"\x03Row\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xcc\x04\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xea\x04\n" +
 	"\fStepResponse\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
@@ -3265,10 +3357,10 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05scans\x18\v \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x121\n" +
 	"\arepairs\x18\x14 \x03(\v2\x17.recant.rollback.RepairR\arepairs\x124\n" +
 	"\bverdicts\x18\f \x03(\v2\x18.recant.rollback.VerdictR\bverdicts\x12\x16\n" +
-	"\x06relied\x18\x19 \x01(\fR\x06relied\x12\x1f\n" +
-	"\vplain_scans\x18\x16 \x01(\fR\n" +
-	"plainScans\x12\x18\n" +
-	"\aperiods\x18\x17 \x01(\fR\aperiods\x12\x12\n" +
+	"\x06relied\x18\x19 \x01(\fR\x06relied\x12!\n" +
+	"\fjoined_scans\x18\x16 \x01(\fR\vjoinedScans\x12\x18\n" +
+	"\aperiods\x18\x17 \x01(\fR\aperiods\x12\x1a\n" +
+	"\bplacings\x18< \x01(\fR\bplacings\x12\x12\n" +
 	"\x04more\x18\x18 \x01(\bR\x04more\x12\x14\n" +
 	"\x05lacks\x18\x1a \x01(\bR\x05lacks\"`\n" +
 	"\x06Repair\x12\x16\n" +
@@ -3390,119 +3482,121 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
 	(*Targets)(nil),                 // 2: recant.rollback.Targets
 	(*Links)(nil),                   // 3: recant.rollback.Links
-	(*Author)(nil),                  // 4: recant.rollback.Author
-	(*Tally)(nil),                   // 5: recant.rollback.Tally
-	(*UnitOfBatch)(nil),             // 6: recant.rollback.UnitOfBatch
-	(*Decisions)(nil),               // 7: recant.rollback.Decisions
-	(*DecideRequest)(nil),           // 8: recant.rollback.DecideRequest
-	(*TallyRequest)(nil),            // 9: recant.rollback.TallyRequest
-	(*OutcomesRequest)(nil),         // 10: recant.rollback.OutcomesRequest
-	(*OutcomesResponse)(nil),        // 11: recant.rollback.OutcomesResponse
-	(*Stamp)(nil),                   // 12: recant.rollback.Stamp
-	(*StepRequest)(nil),             // 13: recant.rollback.StepRequest
-	(*News)(nil),                    // 14: recant.rollback.News
-	(*Gift)(nil),                    // 15: recant.rollback.Gift
-	(*StepResponse)(nil),            // 16: recant.rollback.StepResponse
-	(*Repair)(nil),                  // 17: recant.rollback.Repair
-	(*RepairRead)(nil),              // 18: recant.rollback.RepairRead
-	(*RepairReads)(nil),             // 19: recant.rollback.RepairReads
-	(*Reads)(nil),                   // 20: recant.rollback.Reads
-	(*Verdict)(nil),                 // 21: recant.rollback.Verdict
-	(*Extent)(nil),                  // 22: recant.rollback.Extent
-	(*Refs)(nil),                    // 23: recant.rollback.Refs
-	(*Range)(nil),                   // 24: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 25: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 26: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 27: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 28: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 29: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 30: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 31: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 32: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 33: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 34: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 35: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 36: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 37: recant.rollback.ConflictResponse
-	(*SharedKey)(nil),               // 38: recant.rollback.SharedKey
-	(*Gift_Row)(nil),                // 39: recant.rollback.Gift.Row
-	nil,                             // 40: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 41: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 42: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 43: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 44: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 45: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 46: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 47: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 48: recant.v1.Change
-	(*recantpb.Error)(nil),          // 49: recant.v1.Error
-	(*recantpb.Count)(nil),          // 50: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 51: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 52: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 53: recant.v1.Conflict
+	(*JoinedField)(nil),             // 4: recant.rollback.JoinedField
+	(*Author)(nil),                  // 5: recant.rollback.Author
+	(*Tally)(nil),                   // 6: recant.rollback.Tally
+	(*UnitOfBatch)(nil),             // 7: recant.rollback.UnitOfBatch
+	(*Decisions)(nil),               // 8: recant.rollback.Decisions
+	(*DecideRequest)(nil),           // 9: recant.rollback.DecideRequest
+	(*TallyRequest)(nil),            // 10: recant.rollback.TallyRequest
+	(*OutcomesRequest)(nil),         // 11: recant.rollback.OutcomesRequest
+	(*OutcomesResponse)(nil),        // 12: recant.rollback.OutcomesResponse
+	(*Stamp)(nil),                   // 13: recant.rollback.Stamp
+	(*StepRequest)(nil),             // 14: recant.rollback.StepRequest
+	(*News)(nil),                    // 15: recant.rollback.News
+	(*Gift)(nil),                    // 16: recant.rollback.Gift
+	(*StepResponse)(nil),            // 17: recant.rollback.StepResponse
+	(*Repair)(nil),                  // 18: recant.rollback.Repair
+	(*RepairRead)(nil),              // 19: recant.rollback.RepairRead
+	(*RepairReads)(nil),             // 20: recant.rollback.RepairReads
+	(*Reads)(nil),                   // 21: recant.rollback.Reads
+	(*Verdict)(nil),                 // 22: recant.rollback.Verdict
+	(*Extent)(nil),                  // 23: recant.rollback.Extent
+	(*Refs)(nil),                    // 24: recant.rollback.Refs
+	(*Range)(nil),                   // 25: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 26: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 27: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 28: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 29: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 30: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 31: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 32: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 33: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 34: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 35: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 36: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 37: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 38: recant.rollback.ConflictResponse
+	(*SharedKey)(nil),               // 39: recant.rollback.SharedKey
+	(*Gift_Row)(nil),                // 40: recant.rollback.Gift.Row
+	nil,                             // 41: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 42: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 43: recant.rollback.TraceResponse.UnconditionalEntry
+	(*recantpb.Selector)(nil),       // 44: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 45: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 46: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 47: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 48: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 49: recant.v1.Change
+	(*recantpb.Error)(nil),          // 50: recant.v1.Error
+	(*recantpb.Count)(nil),          // 51: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 52: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 53: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 54: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	43, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	44, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
-	38, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
-	6,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
+	39, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
+	7,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
 	1,  // 4: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 5: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
-	4,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
+	5,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
 	1,  // 7: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
 	1,  // 8: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	44, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	45, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	45, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	46, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
 	0,  // 11: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
 	1,  // 12: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	20, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	46, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	17, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
-	21, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	14, // 18: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
-	13, // 19: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
-	14, // 20: recant.rollback.Gift.entry:type_name -> recant.rollback.News
-	39, // 21: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
-	20, // 22: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	46, // 23: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	17, // 24: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	21, // 25: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	46, // 26: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	18, // 27: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	47, // 28: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	47, // 29: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 30: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	37, // 31: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	48, // 32: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	4,  // 33: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	49, // 34: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	49, // 35: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	47, // 36: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 37: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 38: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	40, // 39: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	41, // 40: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	50, // 41: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 42: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	51, // 43: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	42, // 44: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	52, // 45: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 46: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	53, // 47: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	24, // 48: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 49: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	21, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	47, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	18, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	22, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	4,  // 18: recant.rollback.StepRequest.fields:type_name -> recant.rollback.JoinedField
+	15, // 19: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
+	14, // 20: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
+	15, // 21: recant.rollback.Gift.entry:type_name -> recant.rollback.News
+	40, // 22: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
+	21, // 23: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	47, // 24: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	18, // 25: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	22, // 26: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	47, // 27: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	19, // 28: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	48, // 29: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	48, // 30: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 31: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	38, // 32: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	49, // 33: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	5,  // 34: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	50, // 35: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	50, // 36: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	48, // 37: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 38: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 39: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	41, // 40: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	42, // 41: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	51, // 42: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 43: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	52, // 44: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	43, // 45: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	53, // 46: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 47: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	54, // 48: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	25, // 49: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	2,  // 50: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -3516,7 +3610,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

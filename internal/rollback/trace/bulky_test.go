@@ -53,7 +53,7 @@ func TestScansCountTowardsWhatAWindowMaySend(t *testing.T) {
 	if err := window.fillFrom(t.Context(), w.groups[0], w, store.Range{After: 1, UpTo: 10_000}, plenty, room); err != nil {
 		t.Fatal(err)
 	}
-	if size := (&pb.StepResponse{Scans: window.scansUpTo(window.UpTo, false)}).SizeVT(); size == 0 || size > room/2 {
+	if size := (&pb.StepResponse{Scans: window.scansUpTo(window.UpTo)}).SizeVT(); size == 0 || size > room/2 {
 		t.Errorf("the window's scans take %d bytes to send", size)
 	}
 }

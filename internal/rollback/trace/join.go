@@ -3,145 +3,190 @@ package trace
 import (
 	"bytes"
 	"slices"
-	"sort"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/radix"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
-// join is the driver's part in judging many plain scans (periods.go). It holds the scans, and matches each call's periods against
-// them all. A scan's first key only ever moves to an earlier one, so periods may come in any order, and twice, and none is kept.
+// join is the driver's part in judging many scans and lookups (periods.go). It holds them, and matches the periods that come against
+// them. A scan's first key only ever moves to an earlier one, so periods may come in any order, and twice, and none is kept.
 type join struct {
-	// Once it has begun, scans are in the order of their lower bounds, and first has the key that was last announced for each.
-	scans []plainScan
-	known map[uint64]plainScan
-	first [][]byte
+	crew crew
+	// text has the scans, encoded, and known where each begins, by its hash.
+	text  []byte
+	known map[uint64]uint32
+	// plain has those that are not lookups. fields has the lookups of each field, by the number that the groups know it by.
+	plain    space
+	fields   []*space
+	numberOf map[fieldName]int
+	// left are lookups of too many fields, for the groups to judge.
+	left  []uint32
 	begun bool
 
-	// unmatched has so many periods, encoded.
-	unmatched []byte
-	waiting   int
+	// So many periods have been waiting to be matched, since some time.
+	waiting int
+	since   time.Time
 	// hits have yet to be announced.
 	hits []byte
 	// bytes is the memory that it holds, and cost the driver's work so far.
 	bytes, cost int64
 }
 
+type fieldName struct{ prefix, field string }
+
 const (
-	// bytesBesideScan is for the slices, the map, and a short first key.
-	bytesBesideScan = 128
-	// A pass over scansPerCost scans costs 1, and it costs costOfSorting to take in a scan or a period.
-	scansPerCost, costOfSorting = 8, 1
+	// bytesBesideScan is for the map, its range, and a short first key.
+	bytesBesideScan = 160
+	// Each group tries each tainted key against every field's prefix, so a join has mostFields. mostLeft lookups may be of others.
+	mostFields, mostLeft = 256, 8 * maxSearchedScans
+	// It costs 1 to take in a scan or a period, or to look at scansPerCost scans.
+	scansPerCost = 8
+	// More than fewPeriods may take a pass over all the scans. So those wait for more, up to longestUnmatched.
+	fewPeriods, longestUnmatched = 256, 250 * time.Millisecond
 )
 
-func (j *join) hear(scans, periods []byte, pace func()) error {
-	r := codec.NewReader(scans)
-	for i := 0; r.More(); i++ {
+// hear takes the scans and periods in a group's reply.
+func (j *join) hear(reply *pb.StepResponse, pace func()) error {
+	scans := reply.GetJoinedScans()
+	for r, i := codec.NewReader(scans), 0; r.More(); i++ {
 		rest := scans[len(scans)-r.Len():]
-		if readBounds(&r); r.Failed() {
+		b := readBounds(&r)
+		if r.Failed() {
 			return errMalformed
 		}
-		scan := plainScan(rest[:len(rest)-r.Len()])
-		switch hash := hashOfBytes(scan); {
-		case bytes.Equal(j.known[hash], scan):
-		case j.begun:
-			return errOtherTaint
-		case j.known[hash] != nil:
-			return errTooDear
-		default:
-			if j.known == nil {
-				j.known = map[uint64]plainScan{}
-			}
-			scan = bytes.Clone(scan)
-			j.known[hash], j.scans = scan, append(j.scans, scan)
-			j.bytes, j.cost = j.bytes+int64(len(scan))+bytesBesideScan, j.cost+costOfSorting
+		if err := j.hearScan(rest[:len(rest)-r.Len()], b); err != nil {
+			return err
 		}
 		if i%visitsPerPace == 0 {
 			pace()
 		}
 	}
-	for r = codec.NewReader(periods); r.More(); j.waiting++ {
-		if readPeriod(&r); j.waiting%visitsPerPace == 0 {
+	if j.waiting == 0 {
+		j.since = time.Now()
+	}
+	r := codec.NewReader(reply.GetPeriods())
+	for ; r.More(); j.waiting++ {
+		if p := readPeriod(&r); !r.Failed() {
+			j.plain.add(p)
+		}
+		if j.waiting%visitsPerPace == 0 {
 			pace()
 		}
 	}
-	j.unmatched = append(j.unmatched, periods...)
+	if r.Failed() {
+		return errMalformed
+	}
+	for r = codec.NewReader(reply.GetPlacings()); r.More(); j.waiting++ {
+		field := r.Uvarint()
+		if field >= uint64(len(j.fields)) {
+			return errMalformed
+		}
+		if j.fields[field].addPlacing(&r); j.waiting%visitsPerPace == 0 {
+			pace()
+		}
+	}
 	return malformed(&r)
 }
 
-// handBack returns the scans for the groups to judge, in place of begin.
-func (j *join) handBack() (scans []change.Scan) {
-	for _, scan := range j.scans {
-		b := scan.bounds()
-		scans = append(scans, change.Scan{Prefix: string(b.prefix), After: string(b.after), Through: string(b.through), AsOf: b.asOf})
+func (j *join) hearScan(scan []byte, b bounds) error {
+	hash := hashOfBytes(scan)
+	switch at, known := j.known[hash]; {
+	case known && bytes.HasPrefix(j.text[at:], scan):
+		return nil
+	case j.begun:
+		return errOtherTaint
+	case known, len(j.text) > mostTextBytes, len(j.left) > mostLeft:
+		return errTooDear
+	case j.known == nil:
+		j.known, j.numberOf = map[uint64]uint32{}, map[fieldName]int{}
 	}
-	j.scans, j.begun = nil, true
-	return scans
+	at := uint32(len(j.text))
+	j.known[hash], j.text = at, append(j.text, scan...)
+	j.bytes += int64(2*len(scan)) + bytesBesideScan
+	if len(b.field) == 0 {
+		j.plain.unsorted = append(j.plain.unsorted, at)
+		return nil
+	}
+	number, known := j.numberOf[fieldName{string(b.prefix), string(b.field)}]
+	if !known && len(j.fields) == mostFields {
+		j.left = append(j.left, at)
+		return nil
+	} else if !known {
+		field := &pb.JoinedField{Prefix: string(b.prefix), Field: string(b.field), Earliest: uint64(hlc.Max)}
+		number, j.fields = len(j.fields), append(j.fields, &space{field: field})
+		j.numberOf[fieldName{field.GetPrefix(), field.GetField()}] = number
+	}
+	s := j.fields[number]
+	s.unsorted, s.field.Earliest, s.field.Latest = append(s.unsorted, at), min(s.field.Earliest, uint64(b.asOf)), max(s.field.Latest, uint64(b.asOf))
+	return nil
 }
 
-// begin is for when it has all the scans. It returns prefixes that cover them.
-func (j *join) begin(pace func()) (prefixes []string) {
-	order := make([]radix.Item, len(j.scans))
-	for i, scan := range j.scans {
-		order[i].Place = uint32(i)
-		if prefix := scan.bounds().prefix; len(prefixes) <= fewPrefixes && !slices.ContainsFunc(prefixes, func(p string) bool { return hasPrefix(prefix, p) }) {
-			prefixes = append(prefixes, string(prefix))
+func (j *join) spaces() []*space { return append([]*space{&j.plain}, j.fields...) }
+
+func (j *join) scanAt(at uint32) bounds {
+	r := codec.NewReader(j.text[at:])
+	return readBounds(&r)
+}
+
+// begin is for when it has all the scans. It asks for the periods, unless there are no more than few scans.
+// It returns those that the groups are to judge.
+func (j *join) begin(req *pb.StepRequest, few int, pace func()) (theirs []change.Scan) {
+	if j.begun = true; len(j.known) <= few {
+		for _, s := range j.spaces() {
+			j.left = append(j.left, s.unsorted...)
 		}
+		j.plain, j.fields = space{}, nil
 	}
-	radix.ByKeys(order, func(i uint32) []byte { return j.scans[i].bounds().least() }, pace)
-	// Each match passes over them all, so they are laid out in that order.
-	sorted, text := make([]plainScan, len(order)), make([]byte, 0, j.bytes-int64(len(order))*bytesBesideScan)
-	for i, item := range order {
-		at := len(text)
-		if text = append(text, j.scans[item.Place]...); i%visitsPerPace == 0 {
+	for _, at := range j.left {
+		theirs = append(theirs, j.scanAt(at).scan())
+	}
+	req.PeriodsUnder = j.prefixes(pace)
+	for _, s := range j.fields {
+		req.Fields = append(req.Fields, s.field)
+	}
+	for _, s := range j.spaces() {
+		j.cost += int64(len(s.unsorted)) / j.crew.size()
+		s.sort(j.text, j.crew, pace)
+	}
+	return theirs
+}
+
+// prefixes returns a few that cover the plain scans.
+func (j *join) prefixes(pace func()) (prefixes []string) {
+	for i, at := range j.plain.unsorted {
+		if prefix := j.scanAt(at).prefix; !slices.ContainsFunc(prefixes, func(p string) bool { return hasPrefix(prefix, p) }) {
+			if prefixes = append(prefixes, string(prefix)); len(prefixes) > fewPrefixes {
+				return []string{""}
+			}
+		}
+		if i%visitsPerPace == 0 {
 			pace()
 		}
-		sorted[i] = text[at:]
-	}
-	if j.scans, j.first, j.begun = sorted, make([][]byte, len(sorted)), true; len(prefixes) > fewPrefixes {
-		return []string{""}
 	}
 	return prefixes
 }
 
-// least returns a key that is above none in the range.
-func (b bounds) least() []byte {
-	if bytes.Compare(b.after, b.prefix) > 0 {
-		return b.after
-	}
-	return b.prefix
+// isDue reports whether the periods that wait should be matched before more come.
+func (j *join) isDue() bool {
+	return j.waiting <= fewPeriods || j.waiting >= len(j.known) || time.Since(j.since) > longestUnmatched
 }
 
-// passed is for a key that is not below the range, and reports whether it is above.
-func (b bounds) passed(key []byte) bool {
-	return len(b.through) > 0 && bytes.Compare(key, b.through) > 0 || !bytes.HasPrefix(key, b.prefix)
-}
-
-// match adds a hit for each scan that read one of the unmatched periods, with a key below its first so far.
+// match adds a hit for each scan that read one of the waiting periods, with a key below its first so far.
 func (j *join) match(pace func()) {
-	if len(j.unmatched) == 0 {
+	if j.waiting == 0 {
 		return
 	}
-	t, start := newPeriodTree(j.unmatched, j.waiting, pace), 0
-	j.unmatched, j.waiting, j.cost = nil, 0, j.cost+int64(len(t.periods)*costOfSorting+len(j.scans)/scansPerCost)
-	for i, scan := range j.scans {
-		if i%visitsPerPace == 0 {
-			pace()
-		}
-		b := scan.bounds()
-		if start = t.gallop(start, func(key []byte) bool { return bytes.Compare(key, b.least()) >= 0 }); start == len(t.periods) {
-			return
-		}
-		from := t.gallop(start, func(key []byte) bool { return bytes.Compare(key, b.after) > 0 })
-		to := t.gallop(from, func(key []byte) bool {
-			return b.passed(key) || j.first[i] != nil && bytes.Compare(key, j.first[i]) >= 0
-		})
-		if p := t.first(1, 0, t.leaves*periodsPerLeaf, from, to, b.asOf); p != nil {
-			j.first[i], j.hits = bytes.Clone(p.key), hit{hashOfBytes(scan), p.version, p.key}.appendTo(j.hits)
-		}
+	looked, c := 0, j.crew
+	if j.waiting <= fewPeriods {
+		c = crew{}
 	}
+	for _, s := range j.spaces() {
+		j.hits, looked = s.match(j.hits, looked, c, pace)
+	}
+	j.waiting, j.cost = 0, j.cost+int64(j.waiting+looked/scansPerCost)/c.size()
 }
 
 // takeHits removes the oldest, about so many bytes of them.
@@ -153,73 +198,4 @@ func (j *join) takeHits(most int) (some []byte) {
 	n := len(j.hits) - r.Len()
 	some, j.hits = j.hits[:n:n], j.hits[n:]
 	return some
-}
-
-// periodTree has some periods in key order. Each node knows over what time any under it lasted, as a timeline does.
-type periodTree struct {
-	periods []period
-	// Node 1 is the root, and n has the children 2n and 2n+1.
-	leaves      int
-	from, until []hlc.Timestamp
-}
-
-const periodsPerLeaf = 16
-
-func newPeriodTree(encoded []byte, count int, pace func()) *periodTree {
-	order, r := make([]radix.Item, count), codec.NewReader(encoded)
-	for i := range order {
-		order[i].Place = uint32(len(encoded) - r.Len())
-		readPeriod(&r)
-	}
-	at := func(place uint32) period {
-		r := codec.NewReader(encoded[place:])
-		return readPeriod(&r)
-	}
-	radix.ByKeys(order, func(place uint32) []byte { return at(place).key }, pace)
-	t, keys := &periodTree{periods: make([]period, count), leaves: 1}, make([]byte, 0, len(encoded))
-	for t.leaves*periodsPerLeaf < count {
-		t.leaves *= 2
-	}
-	t.from, t.until = slices.Repeat([]hlc.Timestamp{hlc.Max}, 2*t.leaves), make([]hlc.Timestamp, 2*t.leaves)
-	for i, item := range order {
-		p, leaf := at(item.Place), t.leaves+i/periodsPerLeaf
-		keys = append(keys, p.key...) // side by side, for the cache
-		p.key = keys[len(keys)-len(p.key):]
-		if t.periods[i], t.from[leaf], t.until[leaf] = p, min(t.from[leaf], p.from), max(t.until[leaf], p.until); i%visitsPerPace == 0 {
-			pace()
-		}
-	}
-	for n := t.leaves - 1; n > 0; n-- {
-		t.from[n], t.until[n] = min(t.from[2*n], t.from[2*n+1]), max(t.until[2*n], t.until[2*n+1])
-	}
-	return t
-}
-
-// gallop returns the first place from one on whose key is reached, in time that follows the logarithm of the distance.
-func (t *periodTree) gallop(from int, reached func(key []byte) bool) int {
-	to := from
-	for step := 1; to < len(t.periods) && !reached(t.periods[to].key); step *= 2 {
-		from, to = to+1, min(to+step, len(t.periods))
-	}
-	return from + sort.Search(to-from, func(i int) bool { return reached(t.periods[from+i].key) })
-}
-
-// first returns the first period between two places that has a moment, or nil. It looks under one node, which has those from low to high.
-func (t *periodTree) first(node, low, high, from, to int, moment hlc.Timestamp) *period {
-	if max(low, from) >= min(high, to) || moment < t.from[node] || t.until[node] <= moment {
-		return nil
-	}
-	if node >= t.leaves {
-		for i := max(low, from); i < min(high, to); i++ {
-			if p := &t.periods[i]; p.from <= moment && moment < p.until {
-				return p
-			}
-		}
-		return nil
-	}
-	middle := (low + high) / 2
-	if p := t.first(2*node, low, middle, from, to, moment); p != nil {
-		return p
-	}
-	return t.first(2*node+1, middle, high, from, to, moment)
 }

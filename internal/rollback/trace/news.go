@@ -153,8 +153,8 @@ func joined(run []*pb.StepRequest) *pb.StepRequest {
 	for _, e := range run {
 		// If any entry follows one that asks for verdicts, a later one asks again.
 		all.Judge, all.Verdicts = e.GetJudge(), append(all.Verdicts, e.GetVerdicts()...)
-		if all.Hits = append(all.Hits, e.GetHits()...); len(e.GetScans())+len(e.GetPeriodsUnder()) > 0 {
-			all.Scans, all.Repairs, all.PeriodsUnder = e.GetScans(), e.GetRepairs(), e.GetPeriodsUnder()
+		if all.Hits = append(all.Hits, e.GetHits()...); len(e.GetScans()) > 0 || beginsJoin(e) {
+			all.Scans, all.Repairs, all.PeriodsUnder, all.Fields = e.GetScans(), e.GetRepairs(), e.GetPeriodsUnder(), e.GetFields()
 		}
 	}
 	return all

@@ -96,6 +96,7 @@ func (p *party) room() int { return p.groups.roomFor(p.driver.roundBytes, p.log.
 // mustSave is asked once the taint is known.
 func (p *party) run(ctx context.Context, mustSave func() bool) (Replies, error) {
 	p.log.pace, p.post, p.calling = paceOf(ctx, p.driver.Pacer), p.driver.newPost(ctx, p.driver.Cluster), map[cluster.GroupID]bool{}
+	p.log.scans.join.crew = crew{ctx, p.driver.Pacer, p.driver.Helpers}
 	defer p.hangUp()
 	for _, e := range p.log.entries[p.log.forgotten:] {
 		p.give(e)
@@ -316,7 +317,10 @@ func (p *party) hear(answers []answer) error {
 		}
 	}
 	p.driver.found.Store(p.found())
-	if p.log.scans.join.match(p.log.pace); p.log.scans.join.bytes > p.driver.Memory.SearchBytes {
+	if p.closing || p.log.scans.join.isDue() {
+		p.log.scans.join.match(p.log.pace)
+	}
+	if p.log.scans.join.bytes > p.driver.Memory.SearchBytes {
 		return errTooDear
 	}
 	if p.closing && (p.log.waiting > 0 || p.log.scans.hasNews()) {

@@ -103,7 +103,7 @@ func (s *step) blame(number uint32, c cause) {
 func (s *step) first(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
 	scans, repairs, err := s.declaredScans(ctx, req)
 	if search, ok := s.finder.(*search); ok && err == nil && req.GetJoin() {
-		err = search.listPlainScans(ctx)
+		err = search.listScans(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -160,7 +160,7 @@ func (s *step) news(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse,
 	s.fresh.sort(s.part.pace(ctx))
 	resp := &pb.StepResponse{Tainted: s.fresh.take(max(int(req.GetMaxTainted()), 1))}
 	if search, ok := s.finder.(*search); ok {
-		search.tell(resp, shareOf(req)/4, s.part.pace(ctx))
+		return resp, search.tell(ctx, resp, shareOf(req)/4)
 	}
 	return resp, nil
 }

@@ -78,7 +78,7 @@ func (k Kind) ways() (ways watch.Ways) {
 }
 
 // Scans returns those that the window's changes declared, each once.
-func (w *Window) Scans() []*recantpb.ScanRange { return w.scansUpTo(w.UpTo, false) }
+func (w *Window) Scans() []*recantpb.ScanRange { return w.scansUpTo(w.UpTo) }
 
 // Keys yields the key of each of the window's changes.
 func (w *Window) Keys(yield func([]byte) bool) {

@@ -26,7 +26,7 @@ type hearing struct {
 	repairs []*pb.Repair
 	known   map[change.Scan]bool
 	named   map[callName]bool
-	// join has a search's plain scans, unless there turn out to be no more than few.
+	// join has a search's scans, unless there turn out to be no more than few.
 	join join
 	few  int
 	// sent says that the groups have been told of the scans. moved has the verdicts that have yet to be announced.
@@ -65,10 +65,10 @@ func (h *hearing) hear(reply *pb.StepResponse, pace func()) error {
 			*first, h.moved[v.GetScan()] = v.GetRead().GetKey(), v
 		}
 	}
-	return h.join.hear(reply.GetPlainScans(), reply.GetPeriods(), pace)
+	return h.join.hear(reply, pace)
 }
 
-func (h *hearing) isEmpty() bool { return len(h.scans)+len(h.repairs)+len(h.join.scans) == 0 }
+func (h *hearing) isEmpty() bool { return len(h.scans)+len(h.repairs)+len(h.join.known) == 0 }
 
 // hasNews reports whether the groups have yet to be told of some verdict or hit.
 func (h *hearing) hasNews() bool { return len(h.moved)+len(h.join.hits) > 0 }
@@ -80,12 +80,15 @@ func (h *hearing) next(req *pb.StepRequest, atRest bool, room int, pace func()) 
 		req.Verdicts = append(req.Verdicts, v)
 	}
 	clear(h.moved)
+	if atRest {
+		h.join.match(pace)
+	}
 	req.Hits = h.join.takeHits(room)
 	if atRest = atRest && len(req.GetTainted())+len(req.GetHits()) == 0; atRest && !h.sent {
 		h.send(req, pace)
 	}
 	req.Judge = atRest && len(h.first) > 0 && !h.judging
-	if !req.GetJudge() && len(req.GetTainted())+len(req.GetVerdicts())+len(req.GetHits())+len(req.GetPeriodsUnder()) == 0 {
+	if !req.GetJudge() && len(req.GetTainted())+len(req.GetVerdicts())+len(req.GetHits()) == 0 && !beginsJoin(req) {
 		return false
 	}
 	h.judging = req.GetJudge()
@@ -93,12 +96,8 @@ func (h *hearing) next(req *pb.StepRequest, atRest bool, room int, pace func()) 
 }
 
 func (h *hearing) send(req *pb.StepRequest, pace func()) {
-	if len(h.join.scans) > max(h.few, 0) {
-		req.PeriodsUnder = h.join.begin(pace)
-	} else {
-		for _, scan := range h.join.handBack() {
-			h.scans = append(h.scans, scan.Proto())
-		}
+	for _, scan := range h.join.begin(req, max(h.few, 0), pace) {
+		h.scans = append(h.scans, scan.Proto())
 	}
 	questions := len(h.scans)
 	for _, r := range h.repairs {
@@ -140,12 +139,12 @@ const (
 	maxSearchedScans = 1 << 13
 )
 
-// scansUpTo returns those that the events declared, each once, or only the lookups among them.
-func (x *events) scansUpTo(upTo hlc.Timestamp, onlyLookups bool) (scans []*recantpb.ScanRange) {
+// scansUpTo returns those that the events declared, each once.
+func (x *events) scansUpTo(upTo hlc.Timestamp) (scans []*recantpb.ScanRange) {
 	known, late := map[change.Scan]bool{}, x.overhanging(upTo)
 	for _, c := range x.scanners {
 		for _, scan := range c.scans {
-			if (scan.IsLookup() || !onlyLookups) && !known[scan] && (x.list[c.number].version <= upTo || late[c.number]) {
+			if !known[scan] && (x.list[c.number].version <= upTo || late[c.number]) {
 				known[scan], scans = true, append(scans, scan.Proto())
 			}
 		}
@@ -155,9 +154,12 @@ func (x *events) scansUpTo(upTo hlc.Timestamp, onlyLookups bool) (scans []*recan
 
 // declaredScans returns those that every group may have to judge. A search gives up if they pass the group's share of a message.
 func (s *step) declaredScans(ctx context.Context, req *pb.StepRequest) ([]*recantpb.ScanRange, []*pb.Repair, error) {
-	scans, share := s.scansUpTo(s.UpTo, req.GetJoin()), shareOf(req)
+	var scans []*recantpb.ScanRange
+	if !req.GetJoin() {
+		scans = s.scansUpTo(s.UpTo)
+	}
 	repairs, err := s.scanningRepairs(ctx)
-	count := len(scans)
+	count, share := len(scans), shareOf(req)
 	for _, r := range repairs {
 		count += len(r.GetScans()) + r.SizeVT()/bytesPerScan
 	}
@@ -169,7 +171,7 @@ func (s *step) declaredScans(ctx context.Context, req *pb.StepRequest) ([]*recan
 
 func (s *step) hearOfScans(ctx context.Context, req *pb.StepRequest) error {
 	j, pace := &s.judged, s.part.pace(ctx)
-	if n := len(req.GetScans()); n > 0 || len(req.GetPeriodsUnder()) > 0 {
+	if n := len(req.GetScans()); n > 0 || beginsJoin(req) {
 		*j = judged{scans: make([]question, n), first: make([]string, n), stale: true, declarers: make([][]declarer, n), shown: map[hlc.Timestamp]map[string]hlc.Timestamp{}}
 		j.ofOwnPast = map[uint32][]change.Scan{}
 		numbers := make(map[change.Scan]int, n)

@@ -2,6 +2,7 @@ package tracer
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,7 +73,7 @@ func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Tr
 	}
 	c := trace.DriverConfig{
 		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
-		Log: s.log, FewScans: s.fewScans, SmallNews: s.smallNews, LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
+		Helpers: s.helpersFor(p), Log: s.log, FewScans: s.fewScans, SmallNews: s.smallNews, LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },
 	}
 	if !p.GetDry() && rec.State != record.Complete && rec.Totals.Targets > 0 { // before the real pass ends, only a finished plan has counted any
 		old, err := table.HasOldTrace(lead.Replica, &pb.Pass{Id: p.GetId(), Dry: true})
@@ -243,4 +244,13 @@ func (t *Trace) ask(upTo hlc.Timestamp, saved, needed bool) *news {
 	}
 	wait.Nudge(t.woken)
 	return t.news
+}
+
+// helpersFor returns a job for each of the other cores that a driver can use.
+func (s *Tracer) helpersFor(p *pb.Pass) (jobs []trace.Pacer) {
+	const mostCores = 8
+	for range min(runtime.GOMAXPROCS(0), mostCores) - 1 {
+		jobs = append(jobs, s.budget.Start(budget.Trace, p.GetId()))
+	}
+	return jobs
 }

@@ -40,6 +40,7 @@ var (
 	groups    = flag.Int("groups", 12, "their groups")
 	size      = flag.Int("size", 200_000, "their conflicts, or targets")
 	basePort  = flag.Int("port", 0, "their first port")
+	later     = flag.Int("later", 0, "the changes that follow a job and its scans, so that its trace searches")
 	profiles  = flag.String("profiles", "", "a folder for the nodes' profiles of the first seconds of each undo")
 )
 
@@ -117,10 +118,10 @@ func creation(key string, n int) client.Write {
 }
 
 // undo reports the time that it takes, and the nodes' CPU time: of all, and of the busiest.
-func (p processes) undo(b *testing.B, job string, dry bool) *recantpb.Rollback {
+func (p processes) undo(b *testing.B, job string) *recantpb.Rollback {
 	defer p.profile(b)()
 	before, began := p.cpu(b), time.Now()
-	status, err := p.CreateRollback(b.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: job}, DryRun: dry})
+	status, err := p.CreateRollback(b.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: job}})
 	must(b, err)
 	status, err = p.WaitRollback(b.Context(), status.GetId(), nil)
 	must(b, err)
@@ -190,7 +191,7 @@ func BenchmarkUnitsOnProcesses(b *testing.B) {
 				edited[edits[i]] = true
 			}
 			p.write(b, len(edits), 1, func(i int) client.Write { return patchBy("clerk", key(edits[i])) })
-			if counts, left := p.undo(b, job, false).GetCounts(), uint64(len(edited)*way.each); counts.GetConflict() != left || counts.GetReverted() != uint64(*size)-left {
+			if counts, left := p.undo(b, job).GetCounts(), uint64(len(edited)*way.each); counts.GetConflict() != left || counts.GetReverted() != uint64(*size)-left {
 				b.Fatalf("the counts are %v, with %d records edited", counts, len(edited))
 			}
 		})
@@ -226,7 +227,8 @@ func BenchmarkScansOnProcesses(b *testing.B) {
 				}
 				return report
 			})
-			if counts := p.undo(b, job, false).GetCounts(); counts.GetDerived() != derived {
+			p.write(b, *later, 1, func(i int) client.Write { return creation(fmt.Sprintf("later/%s/%d", job, i), i) })
+			if counts := p.undo(b, job).GetCounts(); counts.GetDerived() != derived {
 				b.Fatalf("the counts are %v, and %d are derived", counts, derived)
 			}
 		})
@@ -248,7 +250,7 @@ func BenchmarkListOnProcesses(b *testing.B) {
 		letter.Reads = []client.Ref{{Key: key(i), Version: bad[i]}}
 		return letter
 	})
-	id, home := p.undo(b, "job", false).GetId(), p.Nodes[0]
+	id, home := p.undo(b, "job").GetId(), p.Nodes[0]
 	c, err := client.Dial(b.Context(), client.Config{Addrs: []string{home.GRPC}, Token: p.Token})
 	must(b, err)
 	defer c.Close()

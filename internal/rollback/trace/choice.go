@@ -36,10 +36,14 @@ func (d *Driver) reach(ctx context.Context, upTo hlc.Timestamp, save bool, moved
 				return err
 			}
 		}
-		if err := d.takeWindow(ctx, upTo, save, &reach); err != nil {
+		switch err := d.takeWindow(ctx, upTo, save, &reach); {
+		case errors.Is(err, errManyScans):
+			last = run{}
+		case err != nil:
 			return err
+		default:
+			last.windows++
 		}
-		last.windows++
 	}
 	return nil
 }
@@ -57,17 +61,14 @@ func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*pa
 		perWindow = min(perWindow, (last.left-changes)/int64(last.windows))
 	}
 	*last = run{left: changes, until: max(2*last.windows, firstLook)}
-	windows := d.groups.costOfWindows(changes, perWindow)
-	// A search begins at the targets every time, so it will cost no less than the last one, or than the damage known.
-	damage := versionsPerDamage * int64(d.seen.Targets+d.seen.AfterCut+d.seen.Derived)
-	expected := d.groups.leastCostOfSearch(damage, d.roundBytes, d.cutOfHashes())
-	least := max(d.searchCost, d.lastSearch.Load(), expected)
+	windows := d.groups.costOfWindows(changes, perWindow) + d.scansAhead
+	damage, expected, least := d.priceOfSearch()
 	// One that gives up has then added half to the cost. But it gets twice what the damage known would take, if that is less than windows.
 	allowance, held := max(windows/2, d.LeastAllowance), d.held
 	if known := max(d.lastSearch.Load(), expected); damage > 0 && known+known/2 < windows {
 		allowance = max(allowance, 2*known)
 	}
-	d.held = 0
+	d.held, d.scansAhead = 0, 0
 	d.note(0, "a trace chose its way", "way", map[bool]string{true: "search", false: "windows"}[allowance > least],
 		"changes", changes, "windows_would_take", timeOf(windows), "search_would_take_at_least", timeOf(least), "turn", d.groups.Turn)
 	if allowance <= least {
@@ -81,6 +82,30 @@ func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*pa
 		held = 0
 	}
 	return d.newParty(store.Range{After: start, UpTo: cmp.Or(held, upTo)}, allowance), nil
+}
+
+// priceOfSearch is for one that begins at the targets, as each does. So it will cost no less than the last one, or than the damage known.
+func (d *Driver) priceOfSearch() (damage, expected, least int64) {
+	damage = versionsPerDamage * int64(d.seen.Targets+d.seen.AfterCut+d.seen.Derived)
+	expected = d.groups.leastCostOfSearch(damage, d.roundBytes, d.cutOfHashes())
+	return damage, expected, max(d.searchCost, d.lastSearch.Load(), expected)
+}
+
+// errManyScans ends a window before its scans are judged, as a search would join them for less.
+var errManyScans = errors.New("the window has many scans")
+
+// weighScans takes those of a window as a sample of all that are left up to a time. Nothing else tells how many there are.
+func (d *Driver) weighScans(scans int, window store.Range, upTo hlc.Timestamp) error {
+	if !d.groups.Format.Has(format.JoinedScans) || scans <= max(d.FewScans, 0) {
+		return nil
+	}
+	const mostWindows = 1000
+	cost := d.groups.costOfScans(int64(float64(scans) * min(float64(upTo-window.After)/float64(window.UpTo-window.After), mostWindows)))
+	if _, _, least := d.priceOfSearch(); cost/2 <= least {
+		return nil
+	}
+	d.scansAhead = cost
+	return errManyScans
 }
 
 func (d *Driver) cutOfHashes() uint32 {

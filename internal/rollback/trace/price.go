@@ -28,6 +28,8 @@ const (
 
 	// A window's declared reads go into the driver and out again. They take usualReadBytes a change, and forwardedPerCost changes' cost 1.
 	usualReadBytes, forwardedPerCost = 16, 2
+	// In a window, every group judges each scan at costOfJudging.
+	costOfJudging = 20
 	// These are the fewest turns that are usual.
 	turnsPerSearch, turnsPerWindow = 3, 5
 )
@@ -72,6 +74,10 @@ func (g Groups) costOfReading(changes int64) int64 {
 
 func (g Groups) costOfWindows(changes, perWindow int64) int64 {
 	return g.costOfReading(changes) + g.costOfTurns(turnsPerWindow*(1+changes/max(perWindow, 1)))
+}
+
+func (g Groups) costOfScans(scans int64) int64 {
+	return scans * costOfJudging * int64(len(g.IDs)) / g.sharing()
 }
 
 func timeOf(cost int64) time.Duration {

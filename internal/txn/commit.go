@@ -103,7 +103,7 @@ func (r *run) commitAfter(ctx context.Context, earlier []*run) Result {
 
 // end keeps only the result, as the call may last much longer.
 func (r *run) end(result Result) {
-	r.result, r.Transaction, r.anchor, r.written, r.versions = result, nil, nil, nil, nil
+	r.result, r.Transaction, r.anchor, r.written, r.versions, r.planned = result, nil, nil, nil, nil, nil
 	close(r.done)
 }
 

@@ -45,6 +45,9 @@ type run struct {
 	written []string
 	anchor  *Member
 	ticket  locks.Ticket
+	// planned is the last plan, and plannedFor its layout.
+	planned    []part
+	plannedFor *cluster.Layout
 	// contested are the keys that have been found busy.
 	contested                  []string
 	contests, lapses, setbacks int
@@ -83,6 +86,10 @@ type part struct {
 // plan sorts the members by group. The anchor comes first.
 func (r *run) plan() (parts []part) {
 	layout := r.router.Layout()
+	if layout == r.plannedFor {
+		return r.planned
+	}
+	defer func() { r.planned, r.plannedFor = parts, layout }()
 	wants := map[cluster.GroupID]*txnpb.Want{}
 	add := func(m *Member) {
 		g := layout.GroupOf(m.Key)

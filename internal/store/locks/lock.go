@@ -36,7 +36,11 @@ func RowKey(attempt uint64) string { return string(binary.BigEndian.AppendUint64
 
 // Row returns the value of the lock's row.
 func (l *Lock) Row() []byte {
-	row := codec.AppendBytes(binary.AppendUvarint(nil, uint64(l.Stamp)), l.Note)
+	size := 2*binary.MaxVarintLen64 + len(l.Note)
+	for _, e := range l.Entries {
+		size += len(e.Key) + len(e.Body) + binary.MaxVarintLen32 + 1
+	}
+	row := codec.AppendBytes(binary.AppendUvarint(make([]byte, 0, size), uint64(l.Stamp)), l.Note)
 	for _, e := range l.Entries {
 		if row = append(codec.AppendBytes(codec.AppendBytes(row, e.Key), e.Body), 0); e.Shared {
 			row[len(row)-1] = 1
@@ -59,7 +63,12 @@ func Parse(key, value []byte) (*Lock, error) {
 		length := len(r.Bytes())
 		return own[len(own)-r.Len()-length:][:length]
 	}
-	for l.Stamp, l.Note = hlc.Timestamp(r.Uvarint()), text(); r.More(); {
+	l.Stamp, l.Note = hlc.Timestamp(r.Uvarint()), text()
+	count := 0
+	for ahead := r; ahead.More(); count++ {
+		_, _, _ = ahead.Bytes(), ahead.Bytes(), ahead.Byte()
+	}
+	for l.Entries = make([]Entry, 0, count); r.More(); {
 		l.Entries = append(l.Entries, Entry{Key: text(), Body: text(), Shared: r.Byte() == 1})
 	}
 	if r.Failed() || len(l.Entries) == 0 {

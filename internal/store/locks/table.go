@@ -12,19 +12,15 @@ import (
 // Table is a group's locks at one place in its log. The zero Table has none.
 type Table struct {
 	byAttempt map[uint64]*Lock
-	byKey     map[string]holders
-}
-
-type holders struct {
-	// writer is the lock that is to write the key, or nil.
-	writer   *Lock
-	checkers int
+	// writers has the lock that is to write each key, and checkers how many only check it.
+	writers  map[string]*Lock
+	checkers map[string]int
 }
 
 // Put makes l its attempt's lock, or ends that if l has no entries. It returns what would undo this.
 func (t *Table) Put(l *Lock) (undo *Lock) {
 	if t.byAttempt == nil {
-		t.byAttempt, t.byKey = map[uint64]*Lock{}, map[string]holders{}
+		t.byAttempt, t.writers, t.checkers = map[uint64]*Lock{}, map[string]*Lock{}, map[string]int{}
 	}
 	if undo = t.byAttempt[l.Attempt]; undo == nil {
 		undo = &Lock{Attempt: l.Attempt}
@@ -39,14 +35,15 @@ func (t *Table) Put(l *Lock) (undo *Lock) {
 
 func (t *Table) hold(entries []Entry, writer *Lock, moreCheckers int) {
 	for _, e := range entries {
-		h := t.byKey[e.Key]
-		if e.Shared {
-			h.checkers += moreCheckers
-		} else {
-			h.writer = writer
-		}
-		if t.byKey[e.Key] = h; h == (holders{}) {
-			delete(t.byKey, e.Key)
+		switch {
+		case e.Shared:
+			if t.checkers[e.Key] += moreCheckers; t.checkers[e.Key] == 0 {
+				delete(t.checkers, e.Key)
+			}
+		case writer == nil:
+			delete(t.writers, e.Key)
+		default:
+			t.writers[e.Key] = writer
 		}
 	}
 }
@@ -58,19 +55,20 @@ func (t *Table) Len() int { return len(t.byAttempt) }
 func (t *Table) All() iter.Seq[*Lock] { return maps.Values(t.byAttempt) }
 
 // Clone returns a table that changes on its own.
-func (t *Table) Clone() Table { return Table{maps.Clone(t.byAttempt), maps.Clone(t.byKey)} }
+func (t *Table) Clone() Table {
+	return Table{maps.Clone(t.byAttempt), maps.Clone(t.writers), maps.Clone(t.checkers)}
+}
 
 func (t *Table) excludes(e Entry) bool {
-	h := t.byKey[e.Key]
-	return h.writer != nil || h.checkers > 0 && !e.Shared
+	return t.writers[e.Key] != nil || !e.Shared && t.checkers[e.Key] > 0
 }
 
 // holding yields the locks that have a key.
 func (t *Table) holding(key string) iter.Seq[*Lock] {
 	return func(yield func(*Lock) bool) {
-		if h := t.byKey[key]; h.writer != nil {
-			yield(h.writer)
-		} else if h.checkers > 0 {
+		if writer := t.writers[key]; writer != nil {
+			yield(writer)
+		} else if t.checkers[key] > 0 {
 			for l := range t.All() {
 				if slices.ContainsFunc(l.Entries, func(e Entry) bool { return e.Key == key }) && !yield(l) {
 					return
@@ -90,17 +88,17 @@ type Scope struct {
 func (t *Table) Oldest(s Scope) hlc.Timestamp {
 	oldest := hlc.Max
 	switch {
-	case len(t.byKey) == 0:
+	case len(t.writers) == 0:
 	case len(s.Keys) > 0:
 		for _, key := range s.Keys {
-			if h := t.byKey[key]; h.writer != nil {
-				oldest = min(oldest, h.writer.Stamp)
+			if writer := t.writers[key]; writer != nil {
+				oldest = min(oldest, writer.Stamp)
 			}
 		}
 	default:
-		for key, h := range t.byKey {
-			if h.writer != nil && strings.HasPrefix(key, s.Prefix) {
-				oldest = min(oldest, h.writer.Stamp)
+		for key, writer := range t.writers {
+			if strings.HasPrefix(key, s.Prefix) {
+				oldest = min(oldest, writer.Stamp)
 			}
 		}
 	}

@@ -244,6 +244,25 @@ func TestLookupsAndTheirTaintAgreeWithScans(t *testing.T) {
 	})
 }
 
+// The seed has every trace search, and join all its lookups.
+func TestJoinedLookupsAgreeWithScans(t *testing.T) {
+	slow.Test(t)
+	shape := withGroups(oneGroup(1), 1, 2)
+	shape.seed = 4
+	runScenario(t, shape, func(s *scenario) {
+		a := s.openAgency()
+		stop := a.work(1)
+		a.createIndex(0)
+		time.Sleep(4 * time.Second)
+		rollback := a.undoBadJob()
+		time.Sleep(time.Second)
+		stop()
+		if a.requireConflicts(rollback).hidden == 0 {
+			t.Error("no total missed a record")
+		}
+	})
+}
+
 func TestLookupSeeds(t *testing.T) {
 	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+14)/15; seed++ {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -58,8 +59,9 @@ type Merge[Row keyedRow] struct {
 	parts  parts
 	// fetching is nil, or the one fetch under way.
 	fetching *future[map[cluster.GroupID]Stretch]
-	// ready are the list's next rows. They come before any in parts.
-	ready []Row
+	// The list's next rows are those that are ready, then those that are merged, and then those in parts.
+	ready  []Row
+	merged [][]byte
 }
 
 // part is one group's rows that have yet to be merged.
@@ -120,7 +122,10 @@ func (m *Merge[Row]) prepare(ctx context.Context, limit uint32) error {
 	for _, row := range m.ready {
 		size += row.SizeVT()
 	}
-	for len(m.parts) > 0 && len(m.ready) <= int(limit) && (size <= recantpb.MaxPageBytes || len(m.ready) < 2) {
+	for _, row := range m.merged {
+		size += len(row)
+	}
+	for rows := len(m.ready) + len(m.merged); len(m.parts) > 0 && rows <= int(limit) && (size <= recantpb.MaxPageBytes || rows < 2); {
 		p := m.parts[0]
 		if len(p.Rows) == 0 {
 			if err := m.refill(ctx, limit); err != nil {
@@ -128,11 +133,8 @@ func (m *Merge[Row]) prepare(ctx context.Context, limit uint32) error {
 			}
 			continue
 		}
-		row, err := m.source.Decode(p.Rows[0])
-		if err != nil {
-			return err
-		}
-		m.ready, size, p.bytes, p.taken = append(m.ready, row), size+len(p.Rows[0]), p.bytes-len(p.Rows[0]), p.taken+1
+		row := p.Rows[0]
+		m.merged, rows, size, p.bytes, p.taken = append(m.merged, row), rows+1, size+len(row), p.bytes-len(row), p.taken+1
 		p.Rows[0], p.Rows = nil, p.Rows[1:]
 		if p.findHead(); p.isSpent() {
 			heap.Pop(&m.parts)
@@ -143,6 +145,28 @@ func (m *Merge[Row]) prepare(ctx context.Context, limit uint32) error {
 	if m.collect(); m.ahead && m.fetching == nil && slices.ContainsFunc(m.parts, func(p *part) bool { return m.isBelow(p, limit, 1) }) {
 		m.fetch(limit)
 	}
+	return m.decode()
+}
+
+// decode makes the merged rows ready. That takes longer than the merge, so a large page is shared among cores.
+func (m *Merge[Row]) decode() error {
+	const rowsEach = 2500
+	rows := make([]Row, len(m.merged))
+	var work errgroup.Group
+	for first := 0; first < len(rows); first += rowsEach {
+		work.Go(func() (err error) {
+			defer contain.Panic(&err)
+			for i := first; i < min(first+rowsEach, len(rows)) && err == nil; i++ {
+				rows[i], err = m.source.Decode(m.merged[i])
+			}
+			return err
+		})
+	}
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	clear(m.merged)
+	m.ready, m.merged = append(m.ready, rows...), m.merged[:0]
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -98,6 +99,10 @@ func printList[Row any](a *app, o *listOptions, l list[Row]) error {
 		formatTable: l.printTable, formatJSON: l.printJSON, formatJSONL: l.printJSONL, formatCSV: l.printCSV,
 	}[chosen]
 
+	if l.long { // the heap is a page or two, so the collector would run several times for each
+		const garbagePercent = 800
+		defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
+	}
 	cursor, printed := o.cursor, uint64(0)
 	for p, err := range l.pages(o) {
 		if err != nil {

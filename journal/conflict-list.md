@@ -1,0 +1,43 @@
+# Reading a long conflict list
+
+## The problem
+
+On 72 machines a million rows took 28 s in the drill, and the command line made 6,000 to 20,000 a second. The aim is 400,000 through every interface.
+
+1. Each page loaded the rollback's record and asked its driver, even when its rows were at hand.
+2. The Go client and the command line asked for 1,000 rows a page, and Python for 100, which were not read ahead.
+3. A fetch was eight pages, and waited for the slowest group. What other groups had sent past that one's place was thrown away.
+4. JSON went through reflection, and each enum's name was worked out afresh.
+
+A row is about 50 bytes on the wire and 100 as JSON, so a link of 200 MB a second allows 2 to 4 million.
+
+## The choices
+
+| Question | Chosen | Turned down |
+| --- | --- | --- |
+| What does a later page ask of other nodes? | Nothing. The node holds the caller's place for 10 s | A streaming call. HTTP and old clients would gain nothing |
+| How are slow groups hidden? | Each group keeps its place, and fetches grow eightfold up to 16 MB | A stream from each group. It cannot use relays, and by arithmetic gains little where the same machines stay slow |
+| How are rows held? | Encoded, which is the same on the wire | Decoded, at about three times the memory and four objects each |
+
+## Results
+
+`BenchmarkListOnProcesses`: a million rows, 12 nodes and 144 groups on 16 cores, beside another benchmark. Slow stops two nodes for 100 ms in every 120.
+These are thousands of rows a second, in three runs each, old and new by turns. The changes were not measured apart.
+
+| | Calm, before | Now | Slow, before | Now |
+| --- | --- | --- | --- | --- |
+| The Go client's iterator | 137, 144, 159 | 567, 547, 531 | 104, 159, 158 | 559, 607, 689 |
+| gRPC, with the largest pages | 527, 555, 555 | 673, 666, 684 | 560, 798, 565 | 592, 523, 534 |
+| HTTP | 271, 251, 249 | 637, 607, 647 | 300, 365, 337 | 698, 700, 751 |
+| The command line, as CSV | 97, 120, 119 | **409, 370, 324** | Not ended in time, 157, 133 | **372, 337, 359** |
+| As JSON | Not run | 461, **316**, 438 | Not run | **371**, 489, 456 |
+| Python | Not run | **281, 256, 275** | Not run | **264, 255, 270** |
+
+Loopback has no round trips, so the first cause hardly shows, and large pages over gRPC gained little.
+Since then a page is decoded on several cores, and the command line collects its garbage less often. **Neither has been timed.**
+
+## Left
+
+- Python's `json.loads` took 2.1 µs a row on a busy machine. The next request cannot go before it ends, as the cursor is in the same document.
+- The first page still waits for the trace to reach the present, which was 13 s of the 28.
+- A list with values reads four conflicts at a time.

@@ -195,7 +195,7 @@ func (s *search) tellOfJoin(ctx context.Context, resp *pb.StepResponse, room int
 			pace()
 		}
 		p := s.periodOf(s.undated[0])
-		if s.placer.note(p.key, s.undated[0]); p.from < p.until && slices.ContainsFunc(s.prefixes, func(prefix string) bool { return hasPrefix(p.key, prefix) }) {
+		if s.noteTaint(p.key, s.undated[0]); p.from < p.until && slices.ContainsFunc(s.prefixes, func(prefix string) bool { return hasPrefix(p.key, prefix) }) {
 			resp.Periods = p.appendTo(resp.Periods)
 		}
 	}

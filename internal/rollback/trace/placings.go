@@ -34,7 +34,7 @@ type keyTaint struct {
 	waiting bool
 }
 
-func (p *placer) note(key []byte, number uint32) {
+func (p *placer) noteTaint(key []byte, number uint32) {
 	if !slices.ContainsFunc(p.fields, func(f *pb.JoinedField) bool { return hasPrefix(key, f.GetPrefix()) }) {
 		return
 	}

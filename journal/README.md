@@ -68,6 +68,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [cold-data](cold-data.md) | What a change asks of the disk, and who goes first there |
 | [work-by-node](work-by-node.md) | The roofline for cold data on many groups, one turn and one wave for a node's parts, and what is next |
 | [kits-without-copies](kits-without-copies.md) | Writing less for a change, against a second read |
+| [cold-on-nine-machines](cold-on-nine-machines.md) | Cold data's profile on separate machines, what each change gained, and the targets that are still missed |
 | [beats-under-strain](beats-under-strain.md) | What beats cost among nine machines, and longer ones while jobs are far behind |
 | [compressed-fragments](compressed-fragments.md) | Compressing a job's small parts in the log |
 | [packed-reads](packed-reads.md) | Sending cold values as they are stored |

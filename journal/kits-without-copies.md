@@ -35,7 +35,7 @@ To read a value once, its deltas must lie beside its copy or in memory. So each 
 | | **1.5 KiB** | 1.25 | 1.15 | 6,179 | 2,822 | 20.5 | 2,936 |
 | | None | 1.93 | 1.96 | 8,505 | 1,934 | 30.0 | 2,041 |
 
-The disk's time is flat down to 1.5 KiB, so that is the limit. It writes 30 to 53% less and stores a third less, for a sixth to a quarter more reads. **It saves bytes and not time** with the drill's records. Its CPU time alone was not measured.
+The disk's time is flat down to 1.5 KiB, so that was the limit, until [it was lowered](cold-on-nine-machines.md) to 1.25. It writes 30 to 53% less and stores a third less, for a sixth to a quarter more reads. **It saves bytes and not time** with the drill's records. Its CPU time alone was not measured.
 With records of 20 KB, a change writes 0.3 KB of kits where it wrote 14.7 (`TestEditsOfLargeRecordsWriteLittleAndTakeNoMoreRoom`).
 
 The room that the copies took may now hold garbage, so sweeps rewrite less. A follower's kits are smaller too, so it affords them at a shorter history.

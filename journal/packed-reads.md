@@ -26,8 +26,14 @@ In [the run whose changes took turns](work-by-node.md#what-it-gains-by-itself), 
 It saves 1.9 KB, and **no CPU on loopback**. The phases of one variant differ by more than these rows do, but both pairs lean against it. Between machines each byte is also encrypted and carried, which was not measured.
 Those nodes' caches held a larger share of the values than a full-size cluster's would, and the count includes callers' requests and TCP's headers.
 
+## Values that stay packed
+
+The node no longer builds such a value. It caches the packed form under the key, lends that to later readers who take it, and builds it when a writer or another reader first needs it whole.
+That spares the building for the two fifths of cold values that are only read, and those take half the cache. A write now builds under its group's lock, which adds about 3.5 µs a key to that.
+[The gain](cold-on-nine-machines.md#what-each-change-gains-by-itself) is small in time.
+
 ## Next
 
-- Cached values, such as the staff's hot keys, still go whole: about 0.85 KB for a change.
+- Values that have been written, such as the staff's hot keys, still go whole.
 - Reads as of a moment, scans, and the Python client take no packed values.
 - zstd would save [22% of a copy](work-for-a-change.md#weighed-and-not-built).

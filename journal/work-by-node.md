@@ -101,6 +101,8 @@ A person's lone read of the disk costs about 39 µs there, and one in a wave 13.
 
 ## Next
 
+[A later page](cold-on-nine-machines.md) has the runs on nine machines.
+
 1. Run nine machines, and `standard` and `scripts/drill_cold.sh` alone. Check the gate on stored bytes in a long run.
 2. **The idle core.** Twice, nodes dropped work here with cores idle. They were making 63,000 and 72,000 reads a second of one disk, which is near its limit. Measure each machine's reads and their waits: 12 reads in flight for a core, at 2.4 ms each, would explain the figures.
    Parts with one or two reads used to pass that bound, and now wait with the rest.

@@ -103,7 +103,7 @@ var unstored = []string{
 }
 
 // since gives the format that brought a field, which earlier archives lack.
-var since = map[string]cluster.Format{"KeyOutcome.deleted": 4, "PathStep.txn": 5}
+var since = map[string]cluster.Format{"KeyOutcome.deleted": 4, "PathStep.txn": 5, "Record.commit": 5}
 
 func (s *site) clearUnstored(reply protoreflect.Message, written cluster.Format) {
 	check(protorange.Range(reply, func(path protopath.Values) error {

@@ -34,7 +34,7 @@ These are thousands of rows a second, in three runs each, old and new by turns. 
 | Python | Not run | **281, 256, 275** | Not run | **264, 255, 270** |
 
 Loopback has no round trips, so the first cause hardly shows, and large pages over gRPC gained little.
-Since then a page is decoded on several cores, and the command line collects its garbage less often. **Neither has been timed.**
+Since then a page is decoded on several cores, and the command line collects its garbage less often. One run of that, on another machine, gave calm and slow: the iterator 837 and 1,031, gRPC 1,111 and 1,114, HTTP 1,086 and 934, CSV 451 and 583, JSON 748 and 596, and **Python 313 and 327**.
 
 ## Left
 

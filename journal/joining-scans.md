@@ -22,7 +22,10 @@ A million declared scans or lookups should cost an undo at most twice what none 
 | Scans | 6.2 | 2.8, of which the search took 1.0 |
 | Lookups | 12.3 | 4.1, of which the search took 1.7 |
 
-That is 1.4 and 2.1 times the same run's undo with none, and 2.1 and 3.1 times the quicker run's. **A million has not been timed,** nor a long history (`-later`), nor the cores' gain by itself.
-The rest is mostly a first window with a few thousand scans, for which each group indexes all its tainted keys.
+That is 1.4 and 2.1 times the same run's undo with none, and 2.1 and 3.1 times the quicker run's. The rest is mostly a first window with a few thousand scans, for which each group indexes all its tainted keys.
+
+With 3 million targets and a million scans, in one run each on a quieter machine, none took 3.6 s, scans 6.4 and **lookups 20.4**. Their searches took 2.6 and 9.8.
+So scans meet the aim, and lookups miss it. The likely cause, not profiled, is that each tainted key's values are read one at a time, in a window and then again in the search.
+A long history (`-later`) has not been timed, nor the cores' gain by itself.
 
 On one history with 16,000 scans and lookups and 3,200 transactions, the list was 0.4.0's: during a rolling upgrade, after the finalize, and with a node killed.

@@ -88,6 +88,15 @@ Here all the groups share the cores, so these show little of what slow machines 
 
 The start, after 450,000 more changes, took 1.1 s. Without the added versions, the middle design took 5.1 s calm, 4.8 with a node killed, 4.4 with the driver killed, and 6.5 with a zone paused.
 
+On 32 idle cores, old and new by turns, with the added versions and a chain of 100 hops. Each build wrote its own history, and its lists agreed with each other.
+
+| The plan, in seconds | In lock-step | Now |
+| --- | --- | --- |
+| Calm | 5.1, 3.9, 3.8 | 3.0, 3.1, 3.0 |
+| Each node paused for an eighth of the time | 25.5, 25.0, 24.2 | 6.3, 6.2, 4.7 |
+| A zone paused for 10 s | 9.6, 5.8, 6.9 | **6.9, 6.6, 9.5**: no gain |
+| The driver's MB, calm | 370 | 25 |
+
 One group of true size, with 7 million changes, heard of 8 million versions in 0.37 s of CPU, where decoding them whole took 0.72. A cold page cache added 0.8 and 0.9 s to its search, where it had added 1.7 and 1.6.
 
 ## What failed, and what it costs

@@ -56,6 +56,7 @@ type Editor struct {
 	// Resolves is as in [Write], for each save.
 	Resolves string
 	// IfClean makes a save fail with CodeMarked if a record that the run has read had OpenConflicts then, or has now.
+	// For the records of a scan or a lookup, only the marks that they came with count.
 	IfClean bool
 
 	client   *Client

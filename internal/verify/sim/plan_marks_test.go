@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -120,6 +121,33 @@ func TestEachRevertTakesItsPlansMarkOff(t *testing.T) {
 		if left := p.requireMarks(via); left != 0 {
 			t.Errorf("%d targets are left", left)
 		}
+	})
+}
+
+func TestAnotherRollbacksRevertTakesAPausedPlansMarkOff(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		p, via := s.planAndMark(8000), s.machines[0]
+		s.slowLinks(40*time.Millisecond, s.machines...)
+		p.control(recantpb.RollbackAction_ROLLBACK_ACTION_START)
+		p.control(recantpb.RollbackAction_ROLLBACK_ACTION_PAUSE)
+		s.slowLinks(-40*time.Millisecond, s.machines...)
+		records := answer(s, api.Get, &recantpb.GetRequest{Keys: p.targets}).Records
+		i := slices.IndexFunc(records, func(r *recantpb.Record) bool { return r.Value != nil })
+		if i < 0 {
+			t.Fatal("the pause left no target")
+		}
+		keys := p.targets[i : i+1]
+		other := answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, Keys: keys, AllTime: true}, DryRun: true}).Id
+		s.finishRollback(other, recantpb.RollbackAction_ROLLBACK_ACTION_START)
+		via.awaitMark(via.overwrite("billing", "late", p.bad).Key, p.id) // so the trace has passed the revert
+		var broken error
+		if r := answer(s, api.Get, &recantpb.GetRequest{Keys: keys}).Records[0]; r.Value != nil {
+			t.Fatalf("the other rollback left %v", r)
+		} else if len(r.OpenConflicts) > 0 {
+			broken = fmt.Errorf("a reverted record is still marked: %v", r)
+		}
+		knownbug.Shows(t, "paused-plan-keeps-stale-marks", broken)
 	})
 }
 

@@ -1,8 +1,11 @@
 package spec
 
 import (
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 func testMarksOfPlans(c caller) {
@@ -10,6 +13,7 @@ func testMarksOfPlans(c caller) {
 		"life":     testMarksOfAPlansLife,
 		"cancel":   testCancelledPlanUnmarks,
 		"if_clean": testIfClean,
+		"scanned":  testIfCleanAfterAnEarlierScan,
 	})
 }
 
@@ -113,4 +117,23 @@ func testIfClean(c caller) {
 	// Without if_clean, such a set declares what it always did.
 	c.put(c.name("e"), object{"value": 1, "read_sets": sets[2:]}).ok()
 	same(c.T, "the reads", c.history().newest(c.name("e")).Reads, []ref{clean, bad})
+}
+
+func testIfCleanAfterAnEarlierScan(c caller) {
+	target := c.name("target")
+	c.actingFor("job").set(target, 9)
+	scan := func() string { return c.listPage("/v1/records", 100, "", "prefix", target).readSet() }
+	save := func(set string) reply {
+		return c.put(c.name("total"), object{"value": 9, "read_sets": []string{set}, "if_clean": true})
+	}
+	early := scan()
+	id := c.markingPlan()
+	save(scan()).fails("marked")
+	var broken error
+	if got := save(early); got.Error.Code != "marked" {
+		got.ok()
+		broken = errors.New("a write with if_clean was built on a marked record that it had scanned")
+	}
+	knownbug.Shows(c.T, "if-clean-misses-scans", broken)
+	c.control(id, "cancel").ok()
 }

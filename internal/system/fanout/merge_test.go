@@ -114,8 +114,8 @@ func (l *madeUpList) whole(from string, limit uint32) (rows []*recantpb.Conflict
 }
 
 func TestMergedPagesAreTheListsOwn(t *testing.T) {
-	for seed := range uint64(12) {
-		l := listOf(6000, []int{0, 1000}[seed%2], 1+int(seed%7), []func(int) int{evenly, func(n int) int { return n / 2500 }, func(int) int { return 0 }}[seed%3])
+	for seed := range uint64(24) {
+		l := listOf(12_000, []int{0, 1000}[seed%2], 1+int(seed%7), []func(int) int{evenly, func(n int) int { return n / 5000 }, func(int) int { return 0 }}[seed%3])
 		l.rng = rand.New(rand.NewPCG(seed, 0))
 		rng, m := rand.New(rand.NewPCG(seed, 1)), NewMerge(t.Context(), l, "")
 		for from, read := "", 0; read < len(l.keys); {

@@ -227,6 +227,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [With a node lost every 5 s, an undo can take over twice as long](bugs/lost-nodes-more-than-double-undo.md).
 - [`if_clean` misses the records of a scan](bugs/if-clean-misses-scans.md).
 - [A paused plan keeps its mark on a record that another rollback has reverted](bugs/paused-plan-keeps-stale-marks.md).
+- [A cancelled pull raced with the loop](bugs/cancelled-pull-races-with-loop.md).
 - [A good token is refused before its time](bugs/token-ends-early.md).
 - [A recovery left members of a complete undo neither reverted nor listed](bugs/recovery-loses-links.md).
 - [A round of splits left groups hanging on one zone](bugs/splits-hold-up-spreading.md).

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/node/callertls"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -100,7 +101,8 @@ func TestAlertsUseMetricsThatANodeHas(t *testing.T) {
 	}
 	for _, name := range names {
 		// No rollback is running. Package node's tests hold one still, and look for that name in the rules.
-		if name != "recant_rollback_stalled_seconds" && !strings.Contains(metrics, "\n"+name+" ") && !strings.Contains(metrics, "\n"+name+"{") {
+		// These nodes have no TLS, so that metric is known only by its constant.
+		if name != "recant_rollback_stalled_seconds" && name != callertls.ExpiryMetric && !strings.Contains(metrics, "\n"+name+" ") && !strings.Contains(metrics, "\n"+name+"{") {
 			t.Errorf("no node has the metric %s", name)
 		}
 	}

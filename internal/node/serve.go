@@ -39,7 +39,7 @@ func (n *node) serveCallers(ctx context.Context, stop <-chan struct{}, ports lis
 			return errors.New("a node whose address is loopback serves with no TLS, so it has no use for --tls-cert")
 		}
 		n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "recant_certificate_expiry_timestamp_seconds", Help: "When the certificate of --tls-cert expires.",
+			Name: callertls.ExpiryMetric, Help: "When the certificate of --tls-cert expires.",
 		}, func() float64 { return float64(n.Certificate.Expires().Unix()) }))
 	}
 	n.guard(&ports)

@@ -16,6 +16,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
+// ExpiryMetric names the gauge of Files.Expires.
+const ExpiryMetric = "recant_certificate_expiry_timestamp_seconds"
+
 const rereadEvery = 5 * time.Second
 
 // Config returns the client ports' form of a node's configuration. operators may be nil.

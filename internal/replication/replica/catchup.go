@@ -201,22 +201,25 @@ type logCursor struct {
 }
 
 // next returns about followBytes of entries. With final, they end with the last one that is applied.
-func (c *logCursor) next(ctx context.Context) (entries []*wire.LogEntry, final bool, _ error) {
-	r := c.replica
+func (c *logCursor) next(ctx context.Context) ([]*wire.LogEntry, bool, error) {
+	// The loop may run the function after ctx has ended and this has returned. So that shares no result, and not the cursor.
+	r, last := c.replica, c.last
+	var entries []*wire.LogEntry
+	var final bool
 	var trimmed termRuns
 	var base uint64
 	var found error
 	err := r.host.inLoop(ctx, func() {
 		applied := r.store.Applied().Index
 		// While Raft is stopped, the log may not have been fitted to the store.
-		if term, ok := r.log.termEver(c.last.Index); r.raft == nil && !r.host.frozen.Load() || !ok || term != c.last.Term || c.last.Index > applied {
+		if term, ok := r.log.termEver(last.Index); r.raft == nil && !r.host.frozen.Load() || !ok || term != last.Term || last.Index > applied {
 			found = wal.ErrGone
-		} else if base = r.log.base.Index; c.last.Index < base {
+		} else if base = r.log.base.Index; last.Index < base {
 			trimmed = slices.Clone(r.log.trimmed)
 		} else {
 			var held []*raftpb.Entry
-			held, found = r.log.Entries(c.last.Index+1, applied+1, followBytes)
-			entries, final = loggedEntries(held), c.last.Index+uint64(len(held)) == applied
+			held, found = r.log.Entries(last.Index+1, applied+1, followBytes)
+			entries, final = loggedEntries(held), last.Index+uint64(len(held)) == applied
 		}
 	})
 	if err != nil {

@@ -15,3 +15,17 @@ Both drills ran side by side, on six cores each and one disk, so neither build h
 
 **It looks worse, and no change is singled out.** The drill's own CPU rose more than the servers', which points to a slower host or to the Go client. An early form of [hedged reads](reads-without-the-leader.md) also lowered the peak.
 Each of those changes should be timed by itself, with one drill on the machine.
+
+## Against 0.4.0
+
+Three turns each, with these three side by side. No answer was wrong. One of 0.4.0's runs of `zone-kill` was cut short.
+
+| | 0.4.0 | `47bb68ea` |
+| --- | --- | --- |
+| `standard`, 130,000 offered: thousands carried | 94; 95; 75 | 100; 98; 106 |
+| `weather.py noisy2`: saves' p99, ms | 53; 39; 39 | **157; 75; 117** |
+| Reads' p99, ms | 29; 26; 28 | 30; 21; 34 |
+| `zone-kill`: saves' p99 in the worst second of the outage, ms | 51; 77 | **291; 309; 291** |
+| Dropped, thousands | 156; 1,070 | 161; 173; 188 |
+
+**Saves were slower in every run.** Untested guesses are the [longer wait for a stalled leader](shares-of-leaders.md), and [telling fewer losers of a race](shedding.md).

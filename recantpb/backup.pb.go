@@ -586,7 +586,8 @@ const file_recantpb_backup_proto_rawDesc = "" +
 	"\x0eReadBackupRows\x12 .recant.v1.ReadBackupRowsRequest\x1a\x15.recant.v1.BackupRows\x12R\n" +
 	"\x11ReadBackupHistory\x12#.recant.v1.ReadBackupHistoryRequest\x1a\x18.recant.v1.BackupHistory\x12I\n" +
 	"\fFinishBackup\x12\x1e.recant.v1.FinishBackupRequest\x1a\x19.recant.v1.FinishedBackup\x12F\n" +
-	"\vSetReadOnly\x12\x1d.recant.v1.SetReadOnlyRequest\x1a\x18.recant.v1.ReadOnlyStateB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\vSetReadOnly\x12\x1d.recant.v1.SetReadOnlyRequest\x1a\x18.recant.v1.ReadOnlyStateBU\n" +
+	"\x1acom.harbormutual.recant.v1B\vBackupProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_backup_proto_rawDescOnce sync.Once

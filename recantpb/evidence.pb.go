@@ -910,7 +910,8 @@ const file_recantpb_evidence_proto_rawDesc = "" +
 	"\rGetSigningKey\x12\x1f.recant.v1.GetSigningKeyRequest\x1a\x15.recant.v1.SigningKey\x12S\n" +
 	"\x10CreateCheckpoint\x12\".recant.v1.CreateCheckpointRequest\x1a\x1b.recant.v1.SignedCheckpoint\x12;\n" +
 	"\x06Verify\x12\x18.recant.v1.VerifyRequest\x1a\x17.recant.v1.Verification\x129\n" +
-	"\x06Export\x12\x18.recant.v1.ExportRequest\x1a\x15.recant.v1.ExportPageB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x06Export\x12\x18.recant.v1.ExportRequest\x1a\x15.recant.v1.ExportPageBW\n" +
+	"\x1acom.harbormutual.recant.v1B\rEvidenceProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_evidence_proto_rawDescOnce sync.Once

@@ -112,7 +112,8 @@ const file_recantpb_gap_proto_rawDesc = "" +
 	"\n" +
 	"last_shard\x18\x03 \x01(\rR\tlastShard\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x06R\x05after\x12\x13\n" +
-	"\x05up_to\x18\x05 \x01(\x06R\x04upToB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x05up_to\x18\x05 \x01(\x06R\x04upToBR\n" +
+	"\x1acom.harbormutual.recant.v1B\bGapProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_gap_proto_rawDescOnce sync.Once

@@ -899,7 +899,9 @@ const file_recantpb_guard_proto_rawDesc = "" +
 	"\x16GUARD_MODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fGUARD_MODE_WARN\x10\x01\x12\x15\n" +
 	"\x11GUARD_MODE_REFUSE\x10\x02\x12\x16\n" +
-	"\x12GUARD_MODE_SUSPEND\x10\x03B*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x12GUARD_MODE_SUSPEND\x10\x03BT\n" +
+	"\x1acom.harbormutual.recant.v1B\n" +
+	"GuardProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_guard_proto_rawDescOnce sync.Once

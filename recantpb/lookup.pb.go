@@ -673,7 +673,8 @@ const file_recantpb_lookup_proto_rawDesc = "" +
 	"IndexState\x12\x1b\n" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x01\x12\x15\n" +
-	"\x11INDEX_STATE_READY\x10\x02B*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x11INDEX_STATE_READY\x10\x02BU\n" +
+	"\x1acom.harbormutual.recant.v1B\vLookupProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_lookup_proto_rawDescOnce sync.Once

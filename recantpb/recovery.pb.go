@@ -495,7 +495,8 @@ const file_recantpb_recovery_proto_rawDesc = "" +
 	"\x06tokens\x18G \x01(\tR\x06tokens\"T\n" +
 	"\x0fRecoverResponse\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.recant.v1.RecoveryPlanR\x04plan\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05tokenB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x05token\x18\x02 \x01(\tR\x05tokenBW\n" +
+	"\x1acom.harbormutual.recant.v1B\rRecoveryProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_recovery_proto_rawDescOnce sync.Once

@@ -102,7 +102,8 @@ const file_recantpb_standby_proto_rawDesc = "" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
 	"\alacking\x18\x02 \x01(\tR\alacking\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x06R\x03cut\x12\x13\n" +
-	"\x05lag_s\x18\x04 \x01(\x01R\x04lagSB*Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
+	"\x05lag_s\x18\x04 \x01(\x01R\x04lagSBV\n" +
+	"\x1acom.harbormutual.recant.v1B\fStandbyProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
 	file_recantpb_standby_proto_rawDescOnce sync.Once

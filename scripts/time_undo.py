@@ -64,11 +64,11 @@ class Cluster:
     def pid(self, name: str) -> int:
         return int((self.folder / name / "pid").read_text().split()[0])
 
-    def pause(self, names: list[str], seconds: float) -> None:
+    def pause(self, names: list[str], until: Callable[[], object]) -> None:
         pids = [self.pid(name) for name in names]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
-        time.sleep(seconds)
+        until()
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
 
@@ -88,7 +88,7 @@ def stutter(c: Cluster, _: str, over: threading.Event) -> None:
 
     def one(name: str) -> None:
         while not over.wait(random.expovariate(1 / 0.77)):
-            c.pause([name], random.uniform(0.02, 0.2))
+            c.pause([name], lambda: time.sleep(random.uniform(0.02, 0.2)))
 
     with ThreadPoolExecutor(len(c.names)) as pool:
         list(pool.map(one, c.names[1:]))
@@ -111,7 +111,18 @@ def driver(c: Cluster, rollback: str, over: threading.Event) -> None:
 def zone(c: Cluster, _: str, over: threading.Event) -> None:
     """A zone is paused for 10 s, after half a second."""
     if not over.wait(0.5):
-        c.pause(c.names[1::3], 10)
+        c.pause(c.names[1::3], lambda: time.sleep(10))
+
+
+def cut(c: Cluster, _: str, over: threading.Event) -> None:
+    """One node of a zone is killed after 0.3 s. From 0.3 s later the others are paused, until the list has been read."""
+    if over.wait(0.3):
+        return
+    lost, *others = c.names[1::3]
+    os.kill(c.pid(lost), signal.SIGKILL)
+    over.wait(0.3)
+    c.pause(others, over.wait)
+    c.run("local", "start", lost)
 
 
 def split(c: Cluster, _: str, __: threading.Event) -> None:
@@ -119,7 +130,7 @@ def split(c: Cluster, _: str, __: threading.Event) -> None:
     c.run("cluster", "set", "--least-groups", len(c.call("GET", "/v1/routes")["groups"]) + 4)
 
 
-FAULTS: dict[str, Callable[[Cluster, str, threading.Event], None]] = {f.__name__: f for f in (stutter, kill, driver, zone, split)}
+FAULTS: dict[str, Callable[[Cluster, str, threading.Event], None]] = {f.__name__: f for f in (stutter, kill, driver, zone, cut, split)}
 FAULTS["none"] = lambda *_: None
 
 
@@ -164,15 +175,16 @@ def timed(c: Cluster, fault: str, end: str, path: str, body: Json | None = None)
                 time.sleep(0.05)
                 status = c.call("GET", "/v1/rollbacks/" + rollback)
             took = time.monotonic() - began
+            if status["state"] != end:
+                raise RuntimeError(f"{rollback} is still {status['state']}")
+            conflicts = listed(c, rollback)
+            listing = time.monotonic() - began - took
         finally:
             over.set()
         faults.result()
-    if status["state"] != end:
-        raise RuntimeError(f"{rollback} is still {status['state']}")
-    conflicts = listed(c, rollback)
     lines = [line for line, _ in c.logged(rollback) if f"plan={str(end == 'planned').lower()}" in line]
     steps = [" ".join(re.findall(r"\b(?:took|sent|turns|rejoined|lacked|ended_by)=\S+", line)) for line in lines if "way=search took" in line]
-    print(f"{end} {fault} {took:.2f} s, {conflicts}, {sum('way=window took' in line for line in lines)} windows, {steps}", flush=True)
+    print(f"{end} {fault} {took:.2f} s, {conflicts} in {listing:.2f} s, {sum('way=window took' in line for line in lines)} windows, {steps}", flush=True)
     return rollback, conflicts
 
 

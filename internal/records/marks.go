@@ -20,6 +20,8 @@ import (
 type Marker interface {
 	// Mark fills in the OpenConflicts of some of a group's records.
 	Mark(*replica.Replica, []*recantpb.Record) error
+	// MarkedIn returns, by place, a marked record for each of some scans and lookups that read any of a group's.
+	MarkedIn(ctx context.Context, r *replica.Replica, caller string, scans []*recantpb.ScanRange) (map[uint32]*recantpb.Record, error)
 	// MayMark is false only if Mark would do nothing. It reads no row.
 	MayMark(*replica.Replica) bool
 	// BearsOnMarks reports whether a row of the rollbacks' table may change any.
@@ -33,6 +35,10 @@ type noMarks struct{}
 func (noMarks) Mark(*replica.Replica, []*recantpb.Record) error { return nil }
 func (noMarks) BearsOnMarks(string) bool                        { return false }
 func (noMarks) MayMark(*replica.Replica) bool                   { return false }
+
+func (noMarks) MarkedIn(context.Context, *replica.Replica, string, []*recantpb.ScanRange) (map[uint32]*recantpb.Record, error) {
+	return nil, nil
+}
 
 func (noMarks) AwaitSettled(ctx context.Context, _ *replica.Replica, p *replica.Proposal, _ []Settled) error {
 	return p.Wait(ctx)
@@ -112,5 +118,40 @@ func (s *Records) findMarks(ctx context.Context, r *replica.Replica, req *wire.R
 	}
 	err = s.paced(ctx, req, func() error { return s.marker.Mark(r, records) })
 	resp.Open = slices.DeleteFunc(records, func(r *recantpb.Record) bool { return len(r.OpenConflicts) == 0 })
+	return resp, err
+}
+
+// scansAtOnce bound a request that goes to every group.
+const scansAtOnce = 256
+
+// MarkedIn returns, for each of some scans and lookups, a record that it read and that has a mark now, or nil.
+func (s *Records) MarkedIn(ctx context.Context, caller string, scans []*recantpb.ScanRange) ([]*recantpb.Record, error) {
+	first := make([]*recantpb.Record, len(scans))
+	for from, marked := 0, true; from < len(scans) && marked; from += scansAtOnce {
+		replies, err := s.markedScans.CallEvery(ctx, &wire.DeclaredScans{Scans: scans[from:min(from+scansAtOnce, len(scans))], Caller: caller})
+		if err != nil {
+			return nil, err
+		}
+		marked = false
+		for _, reply := range replies {
+			marked = marked || reply.GetMarked()
+			for i, record := range reply.GetFirst() {
+				if held := &first[from+int(i)]; *held == nil || record.Key < (*held).Key {
+					*held = record
+				}
+			}
+		}
+	}
+	return first, nil
+}
+
+func (s *Records) findMarkedScans(ctx context.Context, r *replica.Replica, req *wire.DeclaredScans) (_ *wire.MarkedScans, err error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	resp := &wire.MarkedScans{Marked: s.marker.MayMark(r)}
+	if resp.Marked {
+		resp.First, err = s.marker.MarkedIn(ctx, r, req.Caller, req.Scans)
+	}
 	return resp, err
 }

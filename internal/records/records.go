@@ -61,6 +61,7 @@ type Records struct {
 	readAside             *route.Method[*wire.Reads, *recantpb.GetResponse]
 	scan                  *route.Method[*wire.ScanPart, *wire.ScanRows]
 	marks                 *route.Method[*wire.Reads, *wire.MarkedStamp]
+	markedScans           *route.Method[*wire.DeclaredScans, *wire.MarkedScans]
 	across                *txn.Coordinator
 	// sweptPeriod is, by group, the last retry period in which this node dropped the older ones.
 	sweptPeriod []atomic.Uint32
@@ -91,6 +92,7 @@ func New(rt *route.Router, b *budget.Budget, hub *txn.Hub) *Records {
 	s.readPast = route.RegisterInSteps(rt, "records.ReadPast", route.AnyReplica, s.startRead).Metered(needOfReads).ByKeys((*wire.Reads).GetKeys)
 	s.scan = route.Register(rt, "records.Scan", route.AnyReplica, s.scanGroup).Metered(needOfScan)
 	s.marks = route.Register(rt, "records.Marks", route.Leader, s.findMarks).Brief(isBriefRead).ByKeys((*wire.Reads).GetKeys)
+	s.markedScans = route.Register(rt, "records.MarkedScans", route.Leader, s.findMarkedScans)
 	s.across = hub.Register("records", acrossKind{s})
 	s.across.Watch(s.turns.isHeld)
 	return s

@@ -4,13 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// An item with if_clean is refused if a read set of its says that it showed a mark, or if a key that it writes, checks or declares has
-// one now. The refusal goes in a finding, as only the item's leader knows whether an earlier attempt has had another outcome.
+// An item with if_clean is refused if a read set of its says that it showed a mark, or if a record that it writes, checks, declares or
+// has scanned has one now. The refusal goes in a finding, as only the item's leader knows whether an earlier attempt has had another outcome.
 
 // cleaning is a call's items with if_clean.
 type cleaning []cleanItem
@@ -45,10 +46,22 @@ func (item cleanItem) keys() []string {
 	return keys
 }
 
-func (item cleanItem) refusal(marks map[string]string) *recantpb.Error {
+// scans must come after the item has been prepared, which gives each of its writes them all.
+func (item cleanItem) scans() []*recantpb.ScanRange { return item.unit.Writes[0].Scans }
+
+func markedBy(key, rollback string) *recantpb.Error {
+	return recantpb.Errorf(recantpb.Code_CODE_MARKED, "%.100q is marked by rollback %s, so its value may be wrong", key, rollback).ForKey(key)
+}
+
+func (item cleanItem) refusal(marks map[string]string, scanned map[change.Scan]*recantpb.Record) *recantpb.Error {
 	for _, key := range item.keys() {
 		if id := marks[key]; id != "" {
-			return recantpb.Errorf(recantpb.Code_CODE_MARKED, "%.100q is marked by rollback %s, so its value may be wrong", key, id).ForKey(key)
+			return markedBy(key, id)
+		}
+	}
+	for _, scan := range item.scans() {
+		if r := scanned[change.ScanOf(scan)]; r != nil {
+			return markedBy(r.Key, r.OpenConflicts[0])
 		}
 	}
 	if item.readMarked {
@@ -73,11 +86,15 @@ func (s *Service) checkClean(ctx context.Context, c Caller, items cleaning, b *b
 		keys = append(keys, item.keys()...)
 	}
 	marks, err := s.marksOf(ctx, c, keys)
+	var scanned map[change.Scan]*recantpb.Record
+	if err == nil {
+		scanned, err = s.marksInScans(ctx, c, items)
+	}
 	for _, item := range items {
 		if b.refuseIf(item.place, err); err != nil {
 			continue
 		}
-		if refusal := item.refusal(marks); refusal != nil {
+		if refusal := item.refusal(marks, scanned); refusal != nil {
 			for _, w := range item.unit.Writes {
 				w.Finding = &recantpb.ConflictFinding{Refusal: refusal}
 			}
@@ -113,4 +130,22 @@ func (s *Service) marksOf(ctx context.Context, c Caller, keys []string) (map[str
 		}
 	}
 	return marks, nil
+}
+
+// marksInScans returns a marked record for each of the items' scans and lookups that read one.
+func (s *Service) marksInScans(ctx context.Context, c Caller, items cleaning) (map[change.Scan]*recantpb.Record, error) {
+	scanned := map[change.Scan]*recantpb.Record{}
+	var distinct []*recantpb.ScanRange
+	for _, item := range items {
+		for _, scan := range item.scans() {
+			if _, seen := scanned[change.ScanOf(scan)]; !seen {
+				scanned[change.ScanOf(scan)], distinct = nil, append(distinct, scan)
+			}
+		}
+	}
+	first, err := s.deps.Records.MarkedIn(ctx, c.author().Caller(), distinct)
+	for i, record := range first {
+		scanned[change.ScanOf(distinct[i])] = record
+	}
+	return scanned, err
 }

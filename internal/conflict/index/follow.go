@@ -174,10 +174,11 @@ func (f *follower) follow(ctx context.Context, level func(), step func() error) 
 }
 
 func (f *follower) take(row rowfeed.Row, step func() error) error {
+	if err := f.takePlans(store.Row{Key: row.Key, Value: row.Value}, step); err != nil || !bearsOnMarks(row.Key) {
+		return err
+	}
 	id, rest := cutID(row.Key)
 	switch listed := strings.HasPrefix(row.Key, table.IndexList); {
-	case !bearsOnMarks(row.Key):
-		return f.takePlans(store.Row{Key: row.Key, Value: row.Value}, step)
 	case listed && table.VersionIn(row.Value) == 0: // a recovery has lost the rollback's record, and withdraws its marks
 		return rowfeed.ErrReplaced
 	case listed:

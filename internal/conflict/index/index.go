@@ -62,6 +62,7 @@ type state struct {
 	outdated outdated
 	profiles review.Cache
 	heads    review.Heads
+	places   placesByField
 	// goals has what marker.goal has found, by rollback.
 	goals         sync.Map
 	goalsRecalled atomic.Bool

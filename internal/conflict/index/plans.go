@@ -1,8 +1,8 @@
 package index
 
 // A plan that marks is one more source of marks, beside its rollback's real pass. They come from the plan's own conflict index,
-// and are on every damaged key, listed or not. Once it is started, each revert takes its key's mark off, and the real pass marks
-// what is built on the rest. When the rollback ends, they all go.
+// and are on every damaged key, listed or not. Once it is started, each revert takes its key's mark off, and the real pass's
+// index, which goes on from the plan's, has the rest of the news. When the rollback ends, they all go.
 //
 // A group is told to begin and to end by rows. An end is final, so those orders may come late, twice or out of turn.
 
@@ -119,7 +119,7 @@ func (f *follower) loadPlan(id string, step func() error) error {
 	if err != nil {
 		return err
 	}
-	s := source{marks.NewSource(f.marks, marks.OfPlan(id), 0), index.prefix}
+	s := source{marks.NewSource(f.marks, marks.OfPlan(id), 0), id + planIndexRows}
 	f.sources[marks.OfPlan(id)] = s
 	for d, err := range decide.DecisionsAfter(f.replica.Store(), &pb.Pass{Id: id}, index.whole) {
 		if err := cmp.Or(err, step()); err != nil {
@@ -128,19 +128,21 @@ func (f *follower) loadPlan(id string, step func() error) error {
 		s.Revert(d.Keys.GetReverted(), d.Stamp)
 	}
 	reader := trace.SavedReader{Damage: true}
-	for row, err := range index.rows.Scan("", "") {
-		if err == nil {
-			_, err = reader.Read(row, s.Span)
-		}
-		if err := cmp.Or(err, step()); err != nil {
-			return err
+	for _, prefix := range slices.Compact([]string{index.prefix, id + indexRows}) { // the real pass may be amid its first save
+		for row, err := range table.SpaceOf(f.replica, prefix).Scan("", "") {
+			if err == nil {
+				_, err = reader.Read(row, s.Span)
+			}
+			if err := cmp.Or(err, step()); err != nil {
+				return err
+			}
 		}
 	}
 	s.Reach(index.whole, func() { _ = step() })
 	return nil
 }
 
-// takePlans is take for a row that bearsOnMarks does not want.
+// takePlans is take for the plans' sources.
 func (f *follower) takePlans(row store.Row, step func() error) error {
 	id, rest := cutID(row.Key)
 	s, marking := f.sources[marks.OfPlan(id)]
@@ -154,24 +156,36 @@ func (f *follower) takePlans(row store.Row, step func() error) error {
 		s.Revert(d.Keys.GetReverted(), d.Stamp)
 		return err
 	}
+	name, ofIndex := strings.CutPrefix(rest, planIndexRows)
+	if !ofIndex {
+		name, ofIndex = strings.CutPrefix(rest, indexRows)
+	}
+	if !ofIndex {
+		return nil
+	}
 	reader := trace.SavedReader{Damage: true}
-	whole, err := reader.Read(store.Row{Key: row.Key[len(s.index):], Value: row.Value}, s.Span)
+	whole, err := reader.Read(store.Row{Key: name, Value: row.Value}, s.Span)
 	if err == nil {
 		s.Reach(whole, func() { _ = step() })
 	}
 	return err
 }
 
-// savedPlanIn is savedIn for a plan.
+// savedPlanIn is savedIn for a plan. It returns the real pass's index once that has come further.
 func savedPlanIn(r *replica.Replica, id string) (s saved, err error) {
 	s.prefix = id + planIndexRows
 	s.rows = table.SpaceOf(r, s.prefix)
 	if ended, err := hasEnded(r.Store(), id); ended || err != nil {
 		return s, err
 	}
-	if s.whole, err = trace.WholeThrough(s.rows); err == nil {
-		s.packs, err = trace.PacksOf(s.rows)
+	for _, prefix := range []string{s.prefix, id + indexRows} {
+		rows := table.SpaceOf(r, prefix)
+		if whole, err := trace.WholeThrough(rows); err != nil {
+			return s, err
+		} else if whole > s.whole {
+			s = saved{prefix: prefix, rows: rows, whole: whole, through: whole}
+		}
 	}
-	s.through = s.whole
+	s.packs, err = trace.PacksOf(s.rows)
 	return s, err
 }

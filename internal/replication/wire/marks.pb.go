@@ -84,6 +84,113 @@ func (x *MarkedStamp) GetOpen() []*recantpb.Record {
 	return nil
 }
 
+// DeclaredScans asks a leader which of some scans and lookups read a record that has a mark now. It is from format 5.
+type DeclaredScans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scans         []*recantpb.ScanRange  `protobuf:"bytes,1,rep,name=scans,proto3" json:"scans,omitempty"`
+	Caller        string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclaredScans) Reset() {
+	*x = DeclaredScans{}
+	mi := &file_internal_replication_wire_marks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclaredScans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclaredScans) ProtoMessage() {}
+
+func (x *DeclaredScans) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_marks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclaredScans.ProtoReflect.Descriptor instead.
+func (*DeclaredScans) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_marks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DeclaredScans) GetScans() []*recantpb.ScanRange {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
+func (x *DeclaredScans) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+type MarkedScans struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in MarkedStamp.
+	Marked bool `protobuf:"varint,1,opt,name=marked,proto3" json:"marked,omitempty"`
+	// By a scan's place, one such record, with only its key and open_conflicts.
+	First         map[uint32]*recantpb.Record `protobuf:"bytes,2,rep,name=first,proto3" json:"first,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkedScans) Reset() {
+	*x = MarkedScans{}
+	mi := &file_internal_replication_wire_marks_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkedScans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkedScans) ProtoMessage() {}
+
+func (x *MarkedScans) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_marks_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkedScans.ProtoReflect.Descriptor instead.
+func (*MarkedScans) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_marks_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MarkedScans) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
+}
+
+func (x *MarkedScans) GetFirst() map[uint32]*recantpb.Record {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
 var File_internal_replication_wire_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_marks_proto_rawDesc = "" +
@@ -92,7 +199,17 @@ const file_internal_replication_wire_marks_proto_rawDesc = "" +
 	"\vMarkedStamp\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x06R\x02at\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\bR\x06marked\x12%\n" +
-	"\x04open\x18\x03 \x03(\v2\x11.recant.v1.RecordR\x04openB;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
+	"\x04open\x18\x03 \x03(\v2\x11.recant.v1.RecordR\x04open\"S\n" +
+	"\rDeclaredScans\x12*\n" +
+	"\x05scans\x18\x01 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06caller\"\xad\x01\n" +
+	"\vMarkedScans\x12\x16\n" +
+	"\x06marked\x18\x01 \x01(\bR\x06marked\x129\n" +
+	"\x05first\x18\x02 \x03(\v2#.recant.wire.MarkedScans.FirstEntryR\x05first\x1aK\n" +
+	"\n" +
+	"FirstEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.recant.v1.RecordR\x05value:\x028\x01B;Z9github.com/harbor-mutual/recant/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_marks_proto_rawDescOnce sync.Once
@@ -106,18 +223,25 @@ func file_internal_replication_wire_marks_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_marks_proto_rawDescData
 }
 
-var file_internal_replication_wire_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_replication_wire_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_replication_wire_marks_proto_goTypes = []any{
-	(*MarkedStamp)(nil),     // 0: recant.wire.MarkedStamp
-	(*recantpb.Record)(nil), // 1: recant.v1.Record
+	(*MarkedStamp)(nil),        // 0: recant.wire.MarkedStamp
+	(*DeclaredScans)(nil),      // 1: recant.wire.DeclaredScans
+	(*MarkedScans)(nil),        // 2: recant.wire.MarkedScans
+	nil,                        // 3: recant.wire.MarkedScans.FirstEntry
+	(*recantpb.Record)(nil),    // 4: recant.v1.Record
+	(*recantpb.ScanRange)(nil), // 5: recant.v1.ScanRange
 }
 var file_internal_replication_wire_marks_proto_depIdxs = []int32{
-	1, // 0: recant.wire.MarkedStamp.open:type_name -> recant.v1.Record
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: recant.wire.MarkedStamp.open:type_name -> recant.v1.Record
+	5, // 1: recant.wire.DeclaredScans.scans:type_name -> recant.v1.ScanRange
+	3, // 2: recant.wire.MarkedScans.first:type_name -> recant.wire.MarkedScans.FirstEntry
+	4, // 3: recant.wire.MarkedScans.FirstEntry.value:type_name -> recant.v1.Record
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_marks_proto_init() }
@@ -131,7 +255,7 @@ func file_internal_replication_wire_marks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_marks_proto_rawDesc), len(file_internal_replication_wire_marks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -125,8 +124,7 @@ func TestEachRevertTakesItsPlansMarkOff(t *testing.T) {
 }
 
 func TestAnotherRollbacksRevertTakesAPausedPlansMarkOff(t *testing.T) {
-	slow.Test(t)
-	runScenario(t, oneGroup(3), func(s *scenario) {
+	withAndWithoutRoom(t, func(s *scenario) {
 		p, via := s.planAndMark(8000), s.machines[0]
 		s.slowLinks(40*time.Millisecond, s.machines...)
 		p.control(recantpb.RollbackAction_ROLLBACK_ACTION_START)
@@ -141,13 +139,12 @@ func TestAnotherRollbacksRevertTakesAPausedPlansMarkOff(t *testing.T) {
 		other := answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, Keys: keys, AllTime: true}, DryRun: true}).Id
 		s.finishRollback(other, recantpb.RollbackAction_ROLLBACK_ACTION_START)
 		via.awaitMark(via.overwrite("billing", "late", p.bad).Key, p.id) // so the trace has passed the revert
-		var broken error
 		if r := answer(s, api.Get, &recantpb.GetRequest{Keys: keys}).Records[0]; r.Value != nil {
 			t.Fatalf("the other rollback left %v", r)
-		} else if len(r.OpenConflicts) > 0 {
-			broken = fmt.Errorf("a reverted record is still marked: %v", r)
 		}
-		knownbug.Shows(t, "paused-plan-keeps-stale-marks", broken)
+		p.requireMarks(via)
+		s.holdings(s.machines...)
+		p.requireMarks(via)
 	})
 }
 

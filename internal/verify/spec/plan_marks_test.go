@@ -1,11 +1,8 @@
 package spec
 
 import (
-	"errors"
 	"slices"
 	"time"
-
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 func testMarksOfPlans(c caller) {
@@ -14,6 +11,7 @@ func testMarksOfPlans(c caller) {
 		"cancel":   testCancelledPlanUnmarks,
 		"if_clean": testIfClean,
 		"scanned":  testIfCleanAfterAnEarlierScan,
+		"lookup":   testIfCleanAfterALookup,
 	})
 }
 
@@ -48,11 +46,7 @@ func testMarksOfAPlansLife(c caller) {
 	same(c.T, "the marks of the plan", c.markedBy(id), []string{"derived", "edited", "target", "unit1", "unit2"})
 
 	c.buildOn("later", derived).ok()
-	for began := time.Now(); !slices.Contains(c.markedBy(id), "later"); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > time.Minute {
-			c.Fatal("a later write was never marked")
-		}
-	}
+	c.awaitMark(id, "later")
 	c.control(id, "start").ok()
 	c.await(id, "complete")
 	same(c.T, "the marks at the end", c.markedBy(id), []string{"derived", "edited", "later"})
@@ -119,21 +113,75 @@ func testIfClean(c caller) {
 	same(c.T, "the reads", c.history().newest(c.name("e")).Reads, []ref{clean, bad})
 }
 
+// saveClean saves a total with if_clean, as a write and as a transaction, and returns the short name of the record for which both were refused.
+func (c caller) saveClean(sets ...string) string {
+	c.Helper()
+	write := c.put(c.name("total"), object{"value": 9, "overwrite": true, "read_sets": sets, "if_clean": true})
+	transaction := c.transact(object{"read_sets": sets, "if_clean": true}, object{"op": "put", "key": c.name("total"), "value": 9, "overwrite": true})
+	if write.Error.Code == "" {
+		transaction.ok()
+		return ""
+	}
+	same(c.T, "the transaction's key", refusedKey(transaction.fails("marked")), refusedKey(write.fails("marked")))
+	return refusedKey(write).(string)[len(c.space):]
+}
+
+func (c caller) awaitMark(id, short string) {
+	c.Helper()
+	for began := time.Now(); !slices.Contains(c.markedBy(id), short); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			c.Fatal("a later write was never marked")
+		}
+	}
+}
+
 func testIfCleanAfterAnEarlierScan(c caller) {
-	target := c.name("target")
-	c.actingFor("job").set(target, 9)
-	scan := func() string { return c.listPage("/v1/records", 100, "", "prefix", target).readSet() }
-	save := func(set string) reply {
-		return c.put(c.name("total"), object{"value": 9, "read_sets": []string{set}, "if_clean": true})
+	c.setAll([]string{c.name("deleted"), c.name("r/a"), c.name("r/c")}, 1)
+	c.actingFor("job").set(c.name("r/b"), 9)
+	c.actingFor("job").delete(c.name("deleted"), object{"overwrite": true}).ok()
+	scan := func(prefix string, bounds ...string) string {
+		return c.listPage("/v1/records", 100, "", append(bounds, "prefix", c.name(prefix))...).readSet()
 	}
-	early := scan()
+	early, below, above := scan("r/"), scan("r/", "through", c.name("r/a")), scan("r/", "after", c.name("r/b"))
 	id := c.markingPlan()
-	save(scan()).fails("marked")
-	var broken error
-	if got := save(early); got.Error.Code != "marked" {
-		got.ok()
-		broken = errors.New("a write with if_clean was built on a marked record that it had scanned")
+	same(c.T, "the refusal of a scan from before the mark", c.saveClean(early), "r/b")
+	same(c.T, "that of a range that ends at it", c.saveClean(scan("r/", "after", c.name("r/a"), "through", c.name("r/b"))), "r/b")
+	same(c.T, "that of the ranges beside it", c.saveClean(below, above), "")
+	same(c.T, "that of a deleted record", c.saveClean(scan("del")), "deleted")
+	c.control(id, "start").ok()
+	c.await(id, "complete")
+	same(c.T, "the refusal once all is undone", c.saveClean(scan("r/"), scan("del")), "")
+}
+
+func testIfCleanAfterALookup(c caller) {
+	c.index("n")
+	job := c.actingFor("job")
+	for short, n := range map[string]int{"moved": 1, "deleted": 3, "clean": 4} {
+		c.set(c.name("r/"+short), object{"n": n})
 	}
-	knownbug.Shows(c.T, "if-clean-misses-scans", broken)
-	c.control(id, "cancel").ok()
+	lookUp := func(n int) string { return c.query(object{"equals": n}).ok().readSet() }
+	beforeTheJob := lookUp(1)
+	bad := job.set(c.name("r/moved"), object{"n": 2}).ref()
+	job.delete(c.name("r/deleted"), object{"overwrite": true}).ok()
+	early := lookUp(2)
+	id := c.markingPlan()
+	same(c.T, "the refusal of a lookup from before the mark", c.saveClean(early), "r/moved")
+	same(c.T, "that of the value which it had", c.saveClean(lookUp(1)), "r/moved")
+	same(c.T, "that of a deleted record", c.saveClean(lookUp(3)), "r/deleted")
+	same(c.T, "that of other values, and of a lookup from before the job", c.saveClean(lookUp(4), lookUp(5), beforeTheJob), "")
+
+	// The leaders have the places by now, and must follow both a marked record and a new one.
+	for _, n := range []int{5, 6} {
+		bad = c.put(bad.Key, object{"value": object{"n": n}, "if_version": bad.Version}).ok().ref()
+	}
+	same(c.T, "that of a value which it had since", c.saveClean(lookUp(5)), "r/moved")
+	c.put(c.name("r/clean"), object{"value": object{"n": 7}, "overwrite": true, "reads": []ref{bad}}).ok()
+	c.awaitMark(id, "r/clean")
+	same(c.T, "that of a record that was damaged since", c.saveClean(lookUp(4)), "r/clean")
+
+	c.control(id, "start").ok()
+	c.await(id, "complete")
+	same(c.T, "that of an open conflict", c.saveClean(lookUp(1)), "r/moved")
+	c.call("POST", rollbackPath(id)+"/resolve", object{"key": bad.Key, "action": "keep", "if_version": bad.Version}).ok()
+	same(c.T, "that of a resolved and a reverted record", c.saveClean(lookUp(1), lookUp(3), lookUp(6)), "")
 }

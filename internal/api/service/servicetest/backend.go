@@ -182,6 +182,10 @@ func (p parts) Read(ctx context.Context, after hlc.Timestamp, req *pb.ReadReques
 
 func (parts) AddMarks(context.Context, string, []*pb.Record) error { return nil } // it has no rollbacks
 
+func (parts) MarkedIn(_ context.Context, _ string, scans []*pb.ScanRange) ([]*pb.Record, error) {
+	return make([]*pb.Record, len(scans)), nil
+}
+
 func (p parts) Scan(ctx context.Context, by records.Author, req *pb.ScanRequest) (*pb.ScanResponse, error) {
 	return call(ctx, p, by, req, new(pb.ScanResponse))
 }

@@ -222,6 +222,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A rule could not reach through a name with a dot](bugs/dotted-claim-never-matches.md).
 - [A postcode was taken for a number, with no hint](bugs/query-digits-find-nothing.md).
 - [A `credential_process` was misread, and could hang for ever](bugs/hung-key-helper-stops-archive.md).
+- [A `credential_process` could not ask at the terminal, and a profile took another's keys](bugs/s3-profiles-misread.md).
 - [One error from the key service ended a backup](bugs/key-service-error-ends-backup.md).
 - [A gateway's 404 was taken for lost history](bugs/gateway-404-called-lost-history.md).
 - [With a node lost every 5 s, an undo can take over twice as long](bugs/lost-nodes-more-than-double-undo.md).

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"runtime"
@@ -26,7 +27,8 @@ type profile struct {
 
 // fetch has keys that are written in the file expire at once, so that it is read for each request.
 func (p profile) fetch(*credentials.CredContext) (credentials.Value, error) {
-	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true}, p.file)
+	// No name has that delimiter. With the usual one, the profile "a.b" would inherit the keys of "a".
+	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true, ChildSectionDelimiter: "\n"}, p.file)
 	if err != nil {
 		return credentials.Value{}, recantpb.Invalidf("%s cannot be read as a file of profiles: %s", p.file, withoutLine(err))
 	}
@@ -72,7 +74,9 @@ func (p profile) run(line string) (credentials.Value, error) {
 	helper.Stderr, helper.WaitDelay = &complaint, time.Second
 	endWithChildren(helper)
 	out, err := helper.Output()
-	if ctx.Err() != nil {
+	if errors.Is(err, exec.ErrWaitDelay) { // it has ended well, and an agent that it started still has its output open
+		err = nil
+	} else if ctx.Err() != nil {
 		err = fmt.Errorf("it had not ended after %v", p.patience)
 	}
 	if err != nil {

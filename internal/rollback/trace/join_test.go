@@ -83,11 +83,12 @@ func (k *madeUpKey) readBy(s change.Scan, places fieldrange.Range) hlc.Timestamp
 }
 
 func TestAJoinFindsEachScansFirstTaintedKey(t *testing.T) {
-	for seed := range uint64(8) {
+	// Half the scans are lookups. The last two seeds have enough for several stretches.
+	for seed := range uint64(42) {
 		rng := rand.New(rand.NewPCG(seed, 7))
 		text := func(most int) string { return fmt.Sprintf("%05o", rng.IntN(1<<15))[:rng.IntN(most+1)] }
 		j, scans, begin := join{crew: crewOf(1 + int(seed%3))}, map[uint64]change.Scan{}, &pb.StepRequest{}
-		for range []int{500, 8 * scansPerStretch}[seed/6] {
+		for range []int{500, 8 * scansPerStretch}[seed/40] {
 			s := change.Scan{Prefix: text(2), AsOf: hlc.Timestamp(rng.IntN(1000))}
 			s.After, s.Through = []string{"", s.Prefix + text(3), text(5)}[rng.IntN(3)], []string{"", s.Prefix + text(3), text(5)}[rng.IntN(3)]
 			if value := rng.IntN(100); rng.IntN(2) == 0 {
@@ -103,11 +104,11 @@ func TestAJoinFindsEachScansFirstTaintedKey(t *testing.T) {
 		if theirs := j.begin(begin, 0, func() {}); len(theirs) > 0 {
 			t.Fatalf("%d scans were left to the groups", len(theirs))
 		}
-		keys := map[string]*madeUpKey{}
+		keys, least := map[string]*madeUpKey{}, []int{6, 6, 0, 0}[seed%4]
 		for range 5 {
 			resp := &pb.StepResponse{}
-			for range rng.IntN(1 << (6 + rng.IntN(6))) {
-				name := text(5) + "0"
+			for range rng.IntN(1 << (least + rng.IntN(12-least))) {
+				name := text(4+int(seed%2)) + "0"
 				if keys[name] == nil {
 					keys[name] = &madeUpKey{name, hlc.Timestamp(1 + rng.IntN(1000)), 1 + rng.IntN(4), []string{fmt.Sprint(rng.IntN(100)), fmt.Sprint(rng.IntN(100))}}
 				}
@@ -125,8 +126,8 @@ func TestAJoinFindsEachScansFirstTaintedKey(t *testing.T) {
 				got[h.scan] = change.Ref{Key: string(h.key), Version: h.version}
 			}
 		}
-		for _, hash := range slices.Sorted(maps.Keys(scans))[:min(len(scans), 1500)] {
-			s, want := scans[hash], change.Ref{}
+		for hash, s := range scans {
+			var want change.Ref
 			for i, places := 0, fieldrange.Of(s.Proto()); i < len(names) && want.Version == 0; i++ {
 				if version := keys[names[i]].readBy(s, places); version != 0 {
 					want = change.Ref{Key: names[i], Version: version}

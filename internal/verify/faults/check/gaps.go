@@ -86,7 +86,12 @@ func (c *checker) inGap(key string, moment uint64) bool {
 
 // lost reports whether a gap accounts for a version that the ledger lacks.
 func (c *checker) lost(ref *pb.Ref) bool {
-	return c.inGap(ref.Key, ref.Version) && c.find(ref.Key, ref.Version) == nil
+	return c.mayBeLost(ref.Key, ref.Version) && c.find(ref.Key, ref.Version) == nil
+}
+
+// mayBeLost is inGap for a version. A takeover's gap can begin before its cut, but all up to the cut is kept.
+func (c *checker) mayBeLost(key string, version uint64) bool {
+	return c.inGap(key, version) && version > c.Recovery.Cut
 }
 
 // meetsGap reports whether a transaction committed within a gap of one of its shards.
@@ -100,8 +105,8 @@ func (c *checker) meetsGap(t *history.Transaction, commit uint64) bool {
 func (c *checker) lostOnlyInGaps() {
 	accountFor := func(call *history.Call, rows []history.Row) {
 		for _, row := range rows {
-			if atRisk(c.told, call) && row.Version != 0 && !c.holds(c.find(row.Key, row.Version) != nil || c.inGap(row.Key, row.Version)) {
-				c.failf("a reply (%v) had %s at %v, which is lost, and in none of the gaps %v", call, row.Key, version(row.Version), c.Recovery.Gaps)
+			if atRisk(c.told, call) && row.Version != 0 && !c.holds(c.find(row.Key, row.Version) != nil || c.mayBeLost(row.Key, row.Version)) {
+				c.failf("a reply (%v) had %s at %v, which is lost, and is before a takeover's cut or in none of the gaps %v", call, row.Key, version(row.Version), c.Recovery.Gaps)
 			}
 		}
 	}

@@ -51,6 +51,7 @@ func gapSpoilers() []spoiler {
 	return []spoiler{
 		{"lost-only-in-gaps", "a gap that begins too late", func(s *scene) { s.lose().Gaps[0].After = s.head("p").Version + 1 }},
 		{"lost-only-in-gaps", "a gap in another shard", func(s *scene) { g := s.lose().Gaps[0]; g.FirstShard, g.LastShard = 1, 1 }},
+		{"lost-only-in-gaps", "a loss before a takeover's cut", func(s *scene) { r := s.lose(); r.Cut = r.Gaps[0].UpTo }},
 		{"lost-only-in-gaps", "a refused write applied before the gap", func(s *scene) {
 			safe := s.now().At
 			s.writes[s.put("u", "ann", nil)].Attempts[0].Err = &pb.Error{Code: pb.Code_CODE_UNAVAILABLE}

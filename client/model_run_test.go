@@ -17,9 +17,10 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
+	"github.com/harbor-mutual/recant/java/javatest"
 )
 
-func TestBothClientsAgreeWithTheModel(t *testing.T) {
+func TestAllClientsAgreeWithTheModel(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	nodes := nodetest.Start(t, 1)
@@ -27,8 +28,9 @@ func TestBothClientsAgreeWithTheModel(t *testing.T) {
 	for seed := range scripts {
 		scripts[seed] = randomScript(seed)
 	}
-	for name, run := range map[string]func(stage, []script) []outcome{"go": stage.runInGo, "python": stage.runInPython} {
+	for name, run := range map[string]func(stage, []script) []outcome{"go": stage.runInGo, "python": stage.runInPython, "java": stage.runInJava} {
 		t.Run(name, func(t *testing.T) {
+			slow.Test(t) // so that CI fails if one client is skipped
 			on := stage{t, nodes, c, name}
 			on.prepare(scripts)
 			wrong := 0
@@ -93,7 +95,7 @@ func (on stage) left(s script) (values [modelKeys]int) {
 
 func numberOf(record client.Record) int { return int(record.Key[len(record.Key)-1] - '0') }
 
-func (on stage) runInPython(scripts []script) (outcomes []outcome) {
+func (on stage) runInPython(scripts []script) []outcome {
 	if _, err := exec.LookPath("python3"); err != nil {
 		on.t.Skip("there is no python3")
 	}
@@ -101,10 +103,23 @@ func (on stage) runInPython(scripts []script) (outcomes []outcome) {
 		_, err := os.ReadFile(source) // so that a change to it voids the cached result
 		wantCode(on.t, err, 0)
 	}
+	cmd := exec.CommandContext(on.t.Context(), "python3", "-B", "-S", "testdata/run_scripts.py")
+	cmd.Env = append(os.Environ(), "PYTHONPATH=../python")
+	return on.runBy(cmd, scripts)
+}
+
+func (on stage) runInJava(scripts []script) []outcome {
+	if testing.Short() {
+		on.t.Skip("the race detector sees nothing of Java")
+	}
+	return on.runBy(javatest.Command(on.t, "com.harbormutual.recant.RunScripts",
+		"../java/src/main", "../java/src/test/java/com/harbormutual/recant/RunScripts.java"), scripts)
+}
+
+func (on stage) runBy(cmd *exec.Cmd, scripts []script) (outcomes []outcome) {
 	text, err := json.Marshal(scripts)
 	wantCode(on.t, err, 0)
-	cmd := exec.CommandContext(on.t.Context(), "python3", "-B", "-S", "testdata/run_scripts.py")
-	cmd.Env = append(os.Environ(), "PYTHONPATH=../python", "RECANT_ADDR="+on.nodes.Layout.Nodes[0].URL(), "RECANT_TOKEN="+on.nodes.Token)
+	cmd.Env = append(cmd.Env, "RECANT_ADDR="+on.nodes.Layout.Nodes[0].URL(), "RECANT_TOKEN="+on.nodes.Token)
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(text), on.t.Output()
 	if text, err = cmd.Output(); err != nil || json.Unmarshal(text, &outcomes) != nil || len(outcomes) != len(scripts) {
 		on.t.Fatalf("it printed %.100q: %v", text, err)

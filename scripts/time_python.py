@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Time the Python client on the cluster of `recant local up --dir DIR`, and check its answers.
 
-    PYTHONPATH=python scripts/time_python.py DIR
+    PYTHONPATH=python scripts/time_python.py DIR [SECTIONS]
+
+A record has 10 sections of 200 bytes, unless given. TimeJava.java does the same work.
 """
 
 import json
@@ -14,13 +16,15 @@ from decimal import Decimal
 
 import recant
 
-RECORDS, BATCH, SINGLES = 5000, 500, 1000
+SECTIONS = int(sys.argv[2]) if sys.argv[2:] else 10
+RECORDS = 50_000 // SECTIONS
+BATCH, SINGLES = RECORDS // 10, min(RECORDS, 1000)
 
 
 def policy() -> dict:
-    """Return about 2 KB of nested fields."""
+    """Return nested fields."""
     return {f"section{s}": {"note": uuid.uuid4().hex * 3, "limit": random.randrange(10**6), "rate": Decimal(random.randrange(10**4)) / 100,
-                            "active": True, "codes": [f"C{random.randrange(999)}" for _ in range(4)]} for s in range(10)}
+                            "active": True, "codes": [f"C{random.randrange(999)}" for _ in range(4)]} for s in range(SECTIONS)}
 
 
 def main() -> None:

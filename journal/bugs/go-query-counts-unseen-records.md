@@ -5,4 +5,4 @@
 - **Cause:** `Query` was built on `QueryPage`, which notes the whole page.
 - **Fix:** Scans and queries share one walk, which notes a record when it yields it. A query still declares its whole page.
 - **Cost:** None.
-- **Test:** `TestBothClientsAgreeWithTheModel` in `client`.
+- **Test:** `TestAllClientsAgreeWithTheModel` in `client`.

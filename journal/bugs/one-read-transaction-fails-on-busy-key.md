@@ -5,4 +5,4 @@
 - **Cause:** The fix for two states of one record checked every run that saved nothing.
 - **Fix:** A run that has met one key, and no list, is not checked.
 - **Cost:** None.
-- **Test:** `TestBothClientsAgreeWithTheModel` in `client`.
+- **Test:** `TestAllClientsAgreeWithTheModel` in `client`.

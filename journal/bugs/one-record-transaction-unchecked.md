@@ -5,4 +5,4 @@
 - **Cause:** With no save and one key, the check was skipped, as if one key meant one read.
 - **Fix:** A run that applies nothing reads its records' versions again, unless it only got one. As that is no commit, it has no limit of 1,000 and no unknown outcome. If it fails, its error replaces the function's, which may rest on records that never stood together.
 - **Cost:** One more read for a transaction that lists one record and saves nothing.
-- **Test:** `TestBothClientsAgreeWithTheModel` in `client`, `TestWhatTheModelLeavesOutOfTransactions`, and `TestRuns` in `python`.
+- **Test:** `TestAllClientsAgreeWithTheModel` in `client`, `TestWhatTheModelLeavesOutOfTransactions`, and `TestRuns` in `python`.

@@ -5,4 +5,4 @@
 - **Cause:** The put took the key for unread, and so for absent, before its peeks were checked.
 - **Fix:** A save first makes its key's peeks part of the run's view.
 - **Cost:** A put of a peeked record now replaces it, where it used to fail with `exists`.
-- **Test:** `TestBothClientsAgreeWithTheModel` in `client`, whose model had the same hole.
+- **Test:** `TestAllClientsAgreeWithTheModel` in `client`, whose model had the same hole.

@@ -5,4 +5,4 @@
 - **Cause:** The scan made the stored row the key's base, though it yielded the run's own value. The second save took that base as its condition.
 - **Fix:** A put of an unread key fixes the key's state as absent for the whole run. A list that would miss a record which the run has created, or brought into a query's range, ends with `invalid`. To yield it would send a function that makes one record for each row round for ever.
 - **Cost:** Such a function must collect its list before it saves.
-- **Test:** `TestBothClientsAgreeWithTheModel` in `client`.
+- **Test:** `TestAllClientsAgreeWithTheModel` in `client`.

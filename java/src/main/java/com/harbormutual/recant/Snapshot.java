@@ -1,0 +1,18 @@
+package com.harbormutual.recant;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.List;
+
+/**
+ * Records as they stood at one moment: those that were asked for, or a page.
+ *
+ * @param cursor continues the list, and is null on its last page. Even an empty page can have one
+ * @param readSet stands for all of it in {@link Write#builtOn}: for a page, its range, deletions included
+ */
+public record Snapshot(List<StoredRecord> records, String asOf, String cursor, String readSet) {
+  static Snapshot of(JsonNode reply, ObjectMapper mapper) {
+    return new Snapshot(Json.list(reply.get("records"), row -> new StoredRecord(row, mapper)),
+        reply.get("as_of").textValue(), reply.path("cursor").textValue(), reply.path("read_set").textValue());
+  }
+}

@@ -1,0 +1,131 @@
+package com.harbormutual.recant;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class RecordsTest extends OnCluster {
+  record Policy(BigDecimal premium, int term) {}
+
+  @Test
+  void savingARecordKeepsEveryNumber() throws IOException {
+    String text = "{\"a\":1200.50,\"b\":0.1000000000000000000000000001,\"c\":123456789012345678901234567890,\"d\":1e99999999999,\"e\":null}";
+    CLIENT.write(Write.put(key, Json.parse(text.getBytes(StandardCharsets.UTF_8))));
+    CLIENT.edit(edit -> edit.put(other, edit.get(key).value()));
+    assertEquals(text, CLIENT.get(other).value().toString());
+    assertEquals(new BigDecimal("1200.50"), CLIENT.get(other).value().get("a").decimalValue());
+  }
+
+  @Test
+  void aClassLosesNothingSilently() {
+    var policy = new Policy(new BigDecimal("19.90"), 12);
+    CLIENT.write(Write.put(key, policy));
+    assertEquals(policy, CLIENT.get(key).as(Policy.class));
+    for (Object value : List.of(Map.of("premium", 1, "term", 1.5), Map.of("premium", 1, "term", 1, "tax", 2))) {
+      CLIENT.write(Write.put(key, value).regardless());
+      fails(Code.INVALID, () -> CLIENT.get(key).as(Policy.class));
+    }
+    fails(Code.INVALID, () -> CLIENT.write(Write.put(other, Map.of("premium", Double.NaN))));
+  }
+
+  @Test
+  void anyKeyAndActorArriveAsTheyAre() throws IOException {
+    try (var gateway = new Gateway()) {
+      Recant client = Recant.builder(gateway.url(), TOKEN).build().actingFor("Zoë 李");
+      for (String name : List.of("a//b", "a/../b", "{c42}/x", "a b+c&d=e?f#%2F", "é😀")) {
+        client.write(Write.put(prefix + name, name));
+        assertEquals(name, client.get(prefix + name).value().textValue());
+        assertEquals(List.of("Zoë 李"), client.scan(prefix + name).stream().map(StoredRecord::actor).toList());
+      }
+      client.transact(tx -> tx.put(key, 1));
+      assertEquals("Zoë 李", last(key).actor());
+      String broken = prefix + "😀".charAt(0);
+      fails(Code.INVALID, () -> client.scan(broken).iterator().hasNext());
+      fails(Code.INVALID, () -> client.write(Write.put(broken, 1)));
+    }
+  }
+
+  @Test
+  void absenceIsNotNullAndThePastCanBeRead() {
+    assertNull(CLIENT.get(key).version());
+    String first = CLIENT.write(Write.put(key, NullNode.instance));
+    assertEquals(first, fails(Code.EXISTS, () -> CLIENT.write(Write.put(key, 2).ifVersion(null))).version());
+    String deletion = CLIENT.write(Write.delete(key).ifVersion(first));
+    assertEquals(deletion, CLIENT.get(key).version());
+    fails(Code.NOT_FOUND, () -> CLIENT.get(key).value());
+    assertTrue(CLIENT.get(key, first).value().isNull());
+    assertEquals(1, CLIENT.scan(Range.prefix(prefix).asOf(first)).stream().count());
+    CLIENT.write(Write.put(other, 1).builtOn(CLIENT.get(key).readSet()));
+    assertEquals(Set.of(key), keysRead(other));
+  }
+
+  @Test
+  void anEmptyListOrNameNeverMeansAll() {
+    for (Filter filter : List.of(Filter.all().keys(List.of()), Filter.all().actors(List.of()), Filter.all().run(""))) {
+      fails(Code.INVALID, () -> CLIENT.audit(filter).iterator().hasNext());
+      fails(Code.INVALID, () -> CLIENT.feedFromNow(filter));
+    }
+    assertThrows(NullPointerException.class, () -> Filter.all().run(null));
+    assertThrows(NullPointerException.class, () -> Lookup.index("i").from(null));
+    assertEquals(Map.of(), CLIENT.editEach(List.of(), item -> item.put(1)));
+  }
+
+  @Test
+  void auditsAndFeedsGiveEachChangeOnce() {
+    Filter filter = Filter.all().prefix(prefix).pageSize(2);
+    String before = CLIENT.write(Write.put(key, 0));
+    Feed feed = CLIENT.feedFromNow(filter);
+    List<String> versions = IntStream.range(0, 5).mapToObj(n -> CLIENT.withRun("r").write(Write.put(prefix + n, n))).toList();
+    List<String> fed = new ArrayList<>();
+    while (fed.size() < versions.size()) {
+      Feed.Page page = feed.poll();
+      page.changes().forEach(change -> fed.add(change.version()));
+      feed = fed.size() < 2 ? feed : CLIENT.feed(filter, page.cursor());
+    }
+    assertEquals(versions, fed);
+    assertEquals(versions, CLIENT.audit(filter.run("r")).stream().map(Change::version).toList());
+    assertEquals(before, CLIENT.feed(filter, null).poll().changes().get(0).version());
+  }
+
+  @Test
+  void aBadCausalTokenIsForgotten() {
+    Recant client = Recant.builder(Gateway.NODE, TOKEN).build();
+    String version = CLIENT.write(Write.put(key, 1));
+    client.observe(version);
+    fails(Code.INVALID, () -> client.observe("1"));
+    client.observe("7fffffffffffffff");
+    fails(Code.INVALID, () -> client.get(key));
+    assertTrue(client.after().compareTo(version) >= 0);
+    assertEquals(version, client.get(key).version());
+  }
+
+  @Test
+  void theTokenIsNotGivenAway() {
+    assertThrows(IllegalArgumentException.class, () -> Recant.builder("http://db.example", TOKEN));
+    RecantException e = fails(Code.UNAUTHENTICATED, () -> Recant.builder(Gateway.NODE, "sec\nret").build().get(key));
+    assertFalse((e + " " + e.getCause()).contains("sec"));
+  }
+
+  @Test
+  void tlsNeedsTheRightAuthority() {
+    Builder builder = Recant.builder(System.getenv("RECANT_TLS_ADDR"), TOKEN);
+    fails(Code.UNAVAILABLE, () -> builder.retryFor(Duration.ZERO).build().write(Write.put(key, 1)));
+    builder.retryFor(Duration.ofMinutes(1)).ca(Path.of(System.getenv("RECANT_CA"))).build().write(Write.put(key, 2));
+    assertEquals(2, CLIENT.get(key).value().intValue());
+  }
+}

@@ -120,6 +120,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [operators-certificate](operators-certificate.md) | Which callers get the operator's own certificate |
 | [provider-tokens](provider-tokens.md) | Which of a provider's tokens and keys count |
 | [client](client.md) | Sharing requests, keeping order and noticing silence |
+| [java-client](java-client.md) | A thin client on the JDK's HTTP, and a rolling restart behind HAProxy |
 | [imports](imports.md) | Running an import again, and choosing column types |
 | [fixed-user-names](fixed-user-names.md) | Why a provider's users cannot be renamed |
 | [strict-import](strict-import.md) | Checking a whole file first, and refusing in place of guessing |

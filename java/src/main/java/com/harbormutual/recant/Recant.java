@@ -3,6 +3,7 @@ package com.harbormutual.recant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * A client for Recant's HTTP API. One serves a whole program, from any number of threads. It carries the causal token, retries with
@@ -20,6 +22,8 @@ import java.util.function.Supplier;
  */
 public final class Recant {
   private static final int MOST_WRITES = 10_000;
+  /** A proxy may tidy a path with other segments, such as "..", "" or "a;b", into another key's. */
+  private static final Pattern PLAIN_SEGMENT = Pattern.compile("(?!\\.+$)[-\\w.@:{}\\P{ASCII}]+");
 
   final Transport transport;
   final ObjectMapper mapper;
@@ -84,7 +88,11 @@ public final class Recant {
 
   /** Reads a key, which may have no record. */
   public StoredRecord get(String key) {
-    return only(Json.object(), key);
+    if (!Arrays.stream(key.split("/", -1)).allMatch(PLAIN_SEGMENT.asMatchPredicate())) {
+      return only(Json.object(), key);
+    }
+    JsonNode reply = transport.read("/v1/records/" + Transport.escape(key).replace("%2F", "/"), null); // some proxies refuse an encoded slash
+    return new StoredRecord(((ObjectNode) reply).put("key", key), mapper);
   }
 
   /** Reads a key at a version or an RFC 3339 time. */
@@ -92,7 +100,7 @@ public final class Recant {
     return only(Json.with(Json.object(), "as_of", asOf), key);
   }
 
-  /** The key goes in a body, as a proxy may tidy a path into another key's. */
+  /** A snapshot takes longer than a GET, but has the key in its body. */
   private StoredRecord only(ObjectNode request, String key) {
     JsonNode reply = transport.read("/v1/read", request.set("keys", Json.texts(List.of(key))));
     return new StoredRecord(((ObjectNode) reply.get("records").get(0)).set("read_set", reply.get("read_set")), mapper);

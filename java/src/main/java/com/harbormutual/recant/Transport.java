@@ -156,7 +156,7 @@ final class Transport {
       HttpResponse<byte[]> response = exchange(request(urls.get(node), method, path, body, headers, sent));
       var reply = new Reply(fromNode(response), response.headers().firstValue("X-Request-Id").orElse(null), node);
       after.note(sent, response.headers().firstValue(AFTER).orElseThrow(), reply.body().path("error"));
-      if (reply.body().has("error")) {
+      if (reply.body().has("error") && !reply.body().has("read_set")) { // with that, it is a get's answer that there is no record
         throw RecantException.of(reply.body().get("error"), reply.requestId());
       }
       reply.body().path("gaps").forEach(onGap);

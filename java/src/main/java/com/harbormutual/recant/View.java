@@ -82,7 +82,7 @@ final class View {
     }
   }
 
-  /** A node cannot tell which rows of a list were marked, so the run remembers. */
+  /** A mark may be gone by the time of the save, so the run remembers it. */
   void refuseIfMarked() {
     if (marked != null) {
       throw RecantException.about(marked.key(), Code.MARKED, "was marked by " + marked.openConflicts() + " when it was read, so that value may be wrong");

@@ -47,11 +47,12 @@ final class RecordsTest extends OnCluster {
   void anyKeyAndActorArriveAsTheyAre() throws IOException {
     try (var gateway = new Gateway()) {
       Recant client = Recant.builder(gateway.url(), TOKEN).build().actingFor("Zoë 李");
-      for (String name : List.of("a//b", "a/../b", "{c42}/x", "a b+c&d=e?f#%2F", "é😀")) {
+      for (String name : List.of("a//b", "a/../b", "{c42}/x", "a b+c&d=e?f#%2F", "é😀", "a@b.c:d", "..")) {
         client.write(Write.put(prefix + name, name));
         assertEquals(name, client.get(prefix + name).value().textValue());
         assertEquals(List.of("Zoë 李"), client.scan(prefix + name).stream().map(StoredRecord::actor).toList());
       }
+      assertEquals(4, gateway.bodies.stream().filter(body -> body.has("keys")).count(), "keys that a proxy may tidy go in bodies");
       client.transact(tx -> tx.put(key, 1));
       assertEquals("Zoë 李", last(key).actor());
       String broken = prefix + "😀".charAt(0);

@@ -252,4 +252,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A standby that restarted amid a split dropped the parent's last entries](bugs/standby-restart-amid-split-drops-log.md).
 - [A takeover's gap ends too early if the standby's clocks are behind](bugs/takeover-gap-ends-by-standbys-clock.md).
 - [A token of a key from the region's last second cannot take over](bugs/standby-lacks-the-newest-key.md).
+- [A refused `local add --standby` counts toward `local up --standby`](bugs/refused-standby-counts-as-added.md).
 - [A region that is lost amid a switch is never fenced, and exports nothing](bugs/region-lost-amid-switch-is-not-fenced.md).

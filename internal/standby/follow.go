@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -34,7 +35,7 @@ func (s *Standby) Follow(ctx context.Context, plan *recovery.Plan, follow func()
 	if err := follow(); err != nil {
 		return err
 	}
-	if err := s.tape.erase(); err != nil {
+	if err := errors.Join(s.tape.erase(), s.far.forget()); err != nil {
 		return err
 	}
 	s.arrange(plan.Layout, nil)

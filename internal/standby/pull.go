@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -57,6 +58,10 @@ func (s *Standby) pullAll(ctx context.Context) error {
 		pullers.match(ctx, s.arrange(layout, layout.MirroredOn(s.Host.Self)), func(ctx context.Context, l *line) {
 			(&puller{Standby: s, line: l, fail: fail}).run(ctx)
 		})
+		if err := s.far.save(); err != nil {
+			s.Host.Log.Warn("could not save how far the regions' times are apart", "error", err)
+			wait.Sleep(ctx, time.Second)
+		}
 		wait.Sleep(ctx, lookEvery)
 	}
 	return failureIn(ctx)
@@ -158,6 +163,9 @@ func (p *puller) pull(ctx context.Context, source, feeder cluster.NodeID) error 
 			}
 			p.Host.Peers.Odometer.Raise(time.Duration(reply.RunNs))
 			p.Host.View.Heard(source, reply.LayoutVersion)
+			if reply.Now != 0 {
+				p.far.hear(hlc.Timestamp(reply.Now), began, time.Now())
+			}
 			if end, err = p.take(end, reply); err != nil {
 				return err
 			}

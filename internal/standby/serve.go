@@ -117,9 +117,10 @@ type feed struct {
 
 func (f *feed) answer(ctx context.Context, req *wire.PullRequest) (*wire.Pulled, error) {
 	f.source.hear(hlc.Timestamp(req.Cut))
+	now := uint64(f.Host.Clock.Now())
 	if f.tap.Stored(); req.Full {
 		wait.Sleep(ctx, lookEvery)
-		return &wire.Pulled{}, nil
+		return &wire.Pulled{Now: now}, nil
 	}
 	f.awaitEntries(ctx)
 	var entries []*wire.LogEntry
@@ -140,6 +141,7 @@ func (f *feed) answer(ctx context.Context, req *wire.PullRequest) (*wire.Pulled,
 		return nil, err
 	}
 	reply := f.codec.encode(entries, true)
+	reply.Now = now
 	f.source.loggedBytes.Add(uint64(size))
 	f.source.sentBytes.Add(uint64(len(reply.Batch)))
 	if leader := f.replica.Leader(); final && leader != f.Host.Self {

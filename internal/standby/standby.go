@@ -55,6 +55,7 @@ type Standby struct {
 	codec   codec
 	source  source
 	hub     hub
+	far     *farTime
 	tallied atomic.Pointer[tallied]
 	// secured is the last cut from which the standby was known to be able to go on.
 	secured atomic.Uint64
@@ -75,6 +76,10 @@ func New(c Config) (*Standby, error) {
 	var err error
 	if s.tape, err = openTape(c); err != nil {
 		return nil, err
+	}
+	s.far = &farTime{fs: c.FS, path: c.Dir + ".lead", clock: c.Host.Clock}
+	if err := s.far.load(); err != nil {
+		c.Host.Log.Warn("could not read how far the regions' times are apart, which the next answer will tell", "error", err)
 	}
 	s.tallied.Store(&tallied{Tally: recovery.Tally{Lacking: unheard}})
 	s.source.heard.Store(&heard{since: time.Now(), replaced: make(chan struct{})})
@@ -175,6 +180,9 @@ func (s *Standby) allLines() (lines []*line) {
 
 // Holdings describes this node's mirrors, for a plan.
 func (s *Standby) Holdings() []recovery.Holding { return s.holdings(true) }
+
+// FarTime returns the serving region's time, as far as a node of the standby knows it.
+func (s *Standby) FarTime() hlc.Timestamp { return s.far.now() }
 
 func (s *Standby) holdings(withEnds bool) (holdings []recovery.Holding) {
 	for _, l := range s.allLines() {

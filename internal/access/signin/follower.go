@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -204,7 +205,7 @@ func (f *Follower) Run(ctx context.Context) {
 				f.change(func(s *state) { s.ticks, s.inVain = s.ticks+1, s.inVain+1 })
 			}
 			if ticked && f.state.Load().inVain > keepersAfter {
-				for _, id := range f.keepers() {
+				for _, id := range slices.Concat(f.keepers(), f.mirrors()) {
 					f.begin(ctx, &tasks, id, func(ctx context.Context) error { return f.askKeeper(ctx, id) })
 				}
 			}

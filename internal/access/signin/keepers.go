@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
@@ -76,6 +77,25 @@ func (f *Follower) leads() bool {
 	})
 }
 
+// mirrors returns, on a node of the standby, those that have the record there. They may know what the lost region could not tell in time.
+func (f *Follower) mirrors() []cluster.NodeID {
+	layout := f.router.Layout()
+	if !layout.IsStandby(f.host.Self) {
+		return nil
+	}
+	return layout.MirrorsOf(layout.GroupOf(auth.PolicyKey))
+}
+
+// stored returns the record in the node's own replica or mirror, or nil.
+func (f *Follower) stored() *sharedCopy {
+	if r := f.host.Replica(f.router.Layout().GroupOf(auth.PolicyKey)); r != nil {
+		if stored, err := r.Store().Record(auth.PolicyKey, hlc.Max); err == nil {
+			return &sharedCopy{Version: stored.Version, Value: stored.Value}
+		}
+	}
+	return nil
+}
+
 // Spread returns nil once at least half of each set of keepers have saved the signer's policy. Until then a
 // change of it must not be acknowledged, as the other nodes could go on without it.
 func (f *Follower) Spread(ctx context.Context) error {
@@ -126,6 +146,13 @@ type keeper struct {
 
 // Share implements wire.SignInServer.
 func (k keeper) Share(_ context.Context, known *wire.PolicyCopy) (*wire.PolicyShare, error) {
+	if f := k.follower; f.router.Layout().IsStandby(f.host.Self) {
+		if stored := f.stored(); stored != nil { // a mirror applies only what a takeover keeps
+			if err := f.copy.adopt(stored.Version, stored.Value); err != nil {
+				return nil, err
+			}
+		}
+	}
 	// The copy is read last, so that it is at least as new as is said of it.
 	share := &wire.PolicyShare{Whole: k.follower.copy.whole.Load(), Leads: k.follower.leads()}
 	if s := k.follower.state.Load(); !s.sureAt.IsZero() {

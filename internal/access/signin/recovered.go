@@ -33,11 +33,7 @@ type sharedCopy struct {
 func (f *Follower) Copy() json.RawMessage {
 	c := sharedCopy{Whole: f.copy.whole.Load(), Epoch: f.router.Layout().LastRecovery().Epoch}
 	c.Version, c.Value = f.signer.Adopted()
-	if r := f.host.Replica(f.router.Layout().GroupOf(auth.PolicyKey)); r != nil {
-		if stored, err := r.Store().Record(auth.PolicyKey, hlc.Max); err == nil {
-			c.Stored = &sharedCopy{Version: stored.Version, Value: stored.Value}
-		}
-	}
+	c.Stored = f.stored()
 	f.host.Clock.Observe(c.Version)
 	text, _ := json.Marshal(c) // it has nothing that cannot be encoded
 	return text

@@ -126,6 +126,15 @@ func (p *Plan) Nodes() (nodes []cluster.NodeID) {
 	return nodes
 }
 
+// First returns the disk that is frozen first, and takes the plan first. In a switch it is one that is to serve.
+// So a takeover never parts from a switch that only the lost region has taken.
+func (p *Plan) First() Disk {
+	if p.Order.Shift == Switch {
+		return p.Disks[slices.IndexFunc(p.Disks, func(d Disk) bool { return !p.Layout.IsStandby(d.Node) })]
+	}
+	return p.Disks[0]
+}
+
 // Trusted returns the nodes on whose disks some verdict of Vouched rests.
 func (p *Plan) Trusted() (nodes []cluster.NodeID) {
 	for _, g := range p.Groups {

@@ -32,6 +32,8 @@ type Report struct {
 	Latest hlc.Timestamp `json:"latest"`
 	// Time is its region's agreed time, in a cluster with a standby.
 	Time time.Time `json:"time,omitzero"`
+	// FarTime is the serving region's time, as far as a node of the standby knows it.
+	FarTime hlc.Timestamp `json:"far_time,omitempty"`
 	// NewestFormat is its build's. Release 0.3.0 neither gives nor reads it.
 	NewestFormat cluster.Format `json:"newest_format,omitempty"`
 	// SignIn is its copy of the sign-in policy, which Make does not read.

@@ -12,7 +12,7 @@ import (
 // So a plan has no gap only if it lists the first node of every run for which one of its nodes is frozen.
 //
 // Any two plans with no gap share a node, and the later to freeze it lists the other's first. Either it is the later there
-// too, or each lists the other's first. Both then have the same one, as a run's first node is its lowest.
+// too, or each lists the other's first. As each freezes its own first before any other, one of them is then the later at the other's.
 
 // firstNodes says, for the first node of each such run, how far it can be trusted not to have taken that run's plan.
 type firstNodes map[cluster.NodeID]Standing

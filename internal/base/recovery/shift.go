@@ -72,6 +72,9 @@ func makeTakeover(order Order, standby []Report) (*Plan, error) {
 	}
 	p := &Plan{Order: order, From: Epoch(s.layout.Epoch), After: Epoch(s.layout.Epoch), Cut: tally.Cut}
 	p.list(s.reports)
+	for _, r := range s.reports { // the lost writes were stamped by the other region's clocks
+		p.Order.At = max(p.Order.At, r.FarTime.Lettered())
+	}
 	var able [][]cluster.NodeID
 	// A transaction that is locked at the cut may have committed before it. Its changes are then written again, at other
 	// versions than a feed may have shown. So the gap begins with the oldest lock.

@@ -26,7 +26,8 @@ var ErrWorse = recantpb.Invalidf("the nodes changed while they were being frozen
 // Each node notes the first with its freeze, so that a run over other nodes can tell whether this one may have gone on.
 func (d Driver) Apply(ctx context.Context, agreed Draft) (Draft, error) {
 	ctx = context.WithoutCancel(ctx)
-	nodes := agreed.Nodes()
+	first := agreed.First().Node
+	nodes := append([]cluster.NodeID{first}, cluster.Without(agreed.Nodes(), first)...)
 	frozen, err := d.freeze(ctx, nodes)
 	var final Draft
 	if err == nil {
@@ -102,9 +103,9 @@ func (d Driver) commit(ctx context.Context, plan *recovery.Plan, nodes []cluster
 func (d Driver) neverTakes(ctx context.Context, plan *recovery.Plan) bool {
 	ctx, cancel := context.WithTimeout(ctx, d.Nodes.Stretch(freezeWithin))
 	defer cancel()
-	if d.Nodes.Thaw(ctx, plan.Disks[0]) != nil {
+	if d.Nodes.Thaw(ctx, plan.First()) != nil {
 		return false
 	}
-	r, err := d.Nodes.Report(ctx, plan.Disks[0].Node)
+	r, err := d.Nodes.Report(ctx, plan.First().Node)
 	return err == nil && r.Epoch != plan.Epoch() && !r.Epoch.Descends(plan.Epoch())
 }

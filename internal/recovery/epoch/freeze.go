@@ -78,6 +78,9 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 	if len(k.Layout().Standby()) > 0 {
 		r.Time = k.Host.Clock.Agreed()
 	}
+	if k.Layout().IsStandby(k.Host.Self) {
+		r.FarTime = k.Standby.FarTime()
+	}
 	for _, z := range k.Folder.state.Freezes {
 		r.Freezes = append(r.Freezes, recovery.Freeze{First: z.First, Rebooted: z.Lineage != k.Host.Lineage()})
 	}

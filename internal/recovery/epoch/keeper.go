@@ -41,6 +41,7 @@ type SignIn interface {
 // Standby is the node's mirrors, of which most nodes have none.
 type Standby interface {
 	Holdings() []recovery.Holding
+	FarTime() hlc.Timestamp
 	// Follow readies them for a plan, and calls follow.
 	Follow(ctx context.Context, plan *recovery.Plan, follow func() error) error
 }

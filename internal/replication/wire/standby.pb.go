@@ -129,6 +129,8 @@ type Pulled struct {
 	RunNs int64 `protobuf:"varint,5,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
 	// The heirs of a split can be pulled only by a mirror that knows of them.
 	LayoutVersion uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// The serving region's time, on the callee's clock, once it had the request.
+	Now           uint64 `protobuf:"fixed64,7,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Pulled) GetRunNs() int64 {
 func (x *Pulled) GetLayoutVersion() uint64 {
 	if x != nil {
 		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *Pulled) GetNow() uint64 {
+	if x != nil {
+		return x.Now
 	}
 	return 0
 }
@@ -539,7 +548,7 @@ const file_internal_replication_wire_standby_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x10\n" +
-	"\x03cut\x18\a \x01(\x06R\x03cut\"\xa8\x01\n" +
+	"\x03cut\x18\a \x01(\x06R\x03cut\"\xba\x01\n" +
 	"\x06Pulled\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x1e\n" +
 	"\n" +
@@ -548,7 +557,8 @@ const file_internal_replication_wire_standby_proto_rawDesc = "" +
 	"\x04gone\x18\x03 \x01(\bR\x04gone\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x15\n" +
 	"\x06run_ns\x18\x05 \x01(\x03R\x05runNs\x12%\n" +
-	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\"8\n" +
+	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x12\x10\n" +
+	"\x03now\x18\a \x01(\x06R\x03now\"8\n" +
 	"\x05Batch\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.recant.wire.LogEntryR\aentries\"L\n" +
 	"\bHoldings\x12\x12\n" +

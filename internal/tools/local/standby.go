@@ -48,6 +48,11 @@ func (c *Cluster) AwaitStandby(ctx context.Context, upTo uint64) error {
 // Far reports whether a node is in the region that began as the standby.
 func (c *Cluster) Far(name string) bool { return slices.Contains(c.launch.Far, name) }
 
+// farNodes leaves out those that were refused, or have been removed.
+func (c *Cluster) farNodes() []Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return !c.Far(n.Name) })
+}
+
 // joinsFar reports whether a new node is, given whether it joins the standby. The regions may have changed places.
 func (c *Cluster) joinsFar(standby bool) bool {
 	layout := c.newestLayout()

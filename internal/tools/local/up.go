@@ -77,7 +77,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err == nil {
 		err = c.onEach(ctx, func(ctx context.Context, _ int, name string) error { return c.awaitReady(ctx, name) })
 	}
-	if missing := o.Standby - len(c.launch.Far); err == nil && missing > 0 {
+	if missing := o.Standby - len(c.farNodes()); err == nil && missing > 0 {
 		c.justMade = false
 		started = append(started, slices.Repeat([]bool{true}, missing)...)
 		err = c.AddStandby(ctx, missing)

@@ -1567,6 +1567,8 @@ components:
         prefix: {type: string}
         from: {$ref: "#/components/schemas/Bound"}
         from_now: {type: boolean}
+        part: {type: integer, minimum: 1}
+        parts: {type: integer, minimum: 1}
         wait_ms: {type: integer, minimum: 0, maximum: 10000}
         before: {type: boolean}
         fields: {type: boolean}

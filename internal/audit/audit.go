@@ -76,6 +76,8 @@ type inquiry struct {
 	req     *recantpb.AuditRequest
 	layout  *cluster.Layout
 	groups  []cluster.GroupID
+	// shards are all, but in a part of a feed.
+	shards cluster.Span
 	// cut is set while the page's own cut awaits its witnesses.
 	cut   *route.TentativeCut
 	place *standing
@@ -83,7 +85,8 @@ type inquiry struct {
 
 func (a *Audits) inquire(by records.Author, req *recantpb.AuditRequest) inquiry {
 	layout := a.router.Layout()
-	return inquiry{Audits: a, caller: by.Caller(), ticket: by.Ticket, req: req, layout: layout, groups: filterOf(req).Compile().Groups(layout)}
+	groups := filterOf(req).Compile().Groups(layout)
+	return inquiry{Audits: a, caller: by.Caller(), ticket: by.Ticket, req: req, layout: layout, groups: groups, shards: allShards(layout)}
 }
 
 // packs reports whether values may stay packed. To compare their fields, a group must build them anyway.

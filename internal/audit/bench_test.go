@@ -2,9 +2,12 @@ package audit_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
@@ -55,6 +58,44 @@ func BenchmarkExport(b *testing.B) {
 			b.ReportMetric(rows/b.Elapsed().Seconds(), "rows/s")
 			b.ReportMetric(float64((cpu+cpuTime(b)).Microseconds())/rows, "cpu-µs/row")
 			b.ReportMetric(float64(valueBytes)/rows, "value-bytes/row")
+		})
+	}
+}
+
+// BenchmarkFeedInParts has each part followed to its end by a consumer of its own.
+func BenchmarkFeedInParts(b *testing.B) {
+	const changes = 300_000
+	c, data := nodetest.Start(b, 3).Dial(), policy.Seed(1)
+	batch := make([]client.Write, 2000)
+	for n := range uint32(changes) {
+		if batch[n%2000] = put(fmt.Sprintf("policy/%08d", n), string(new(data.Record(n)).AppendJSON(nil))); n%2000 == 1999 {
+			write(b, c, batch...)
+		}
+	}
+	for _, parts := range []uint32{1, 4, 8} {
+		b.Run(fmt.Sprint(parts), func(b *testing.B) {
+			cpu := -cpuTime(b)
+			for b.Loop() {
+				var rows atomic.Int64
+				var consumers errgroup.Group
+				for part := range parts {
+					consumers.Go(func() error {
+						for req := (&pb.FeedRequest{Audit: &pb.AuditRequest{Limit: 2000}, Part: part + 1, Parts: parts}); ; {
+							page, err := c.FeedPage(b.Context(), req)
+							if len(page.GetChanges()) == 0 {
+								return err
+							}
+							rows.Add(int64(len(page.Changes)))
+							req.Audit.Cursor = page.Cursor
+						}
+					})
+				}
+				if check(b, consumers.Wait()); rows.Load() != changes {
+					b.Fatalf("%d rows", rows.Load())
+				}
+			}
+			b.ReportMetric(float64(b.N*changes)/b.Elapsed().Seconds(), "rows/s")
+			b.ReportMetric(float64((cpu+cpuTime(b)).Microseconds())/float64(b.N*changes), "cpu-µs/row")
 		})
 	}
 }

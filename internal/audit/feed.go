@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,8 +24,9 @@ const firstLook, slowestLook = 20 * time.Millisecond, 250 * time.Millisecond
 // a cut that it has answered for, so the series misses nothing, and the nodes keep no state for a follower.
 type feed struct {
 	*Audits
-	by    records.Author
-	query *recantpb.AuditRequest
+	by     records.Author
+	query  *recantpb.AuditRequest
+	shards cluster.Span
 	// name is what its cursors are bound to.
 	name []byte
 	// position moves only once a look has succeeded.
@@ -41,10 +43,13 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 		return nil, err
 	}
 	query.Limit, query.Before, query.Fields = req.Audit.Limit, req.Audit.Before, req.Audit.Fields
-	f := &feed{Audits: a, by: by, query: query, name: append(name, "feed"...), position: cursor.Cursor{Version: hlc.Timestamp(req.Audit.From)}}
+	f := &feed{Audits: a, by: by, query: query, name: append(name, "feed"+partName(req)...), position: cursor.Cursor{Version: hlc.Timestamp(req.Audit.From)}}
 
 	var p page
 	layout, resp := a.router.Layout(), &recantpb.AuditResponse{}
+	if f.shards, err = shardsOf(req, layout); err != nil {
+		return nil, err
+	}
 	if req.Audit.Cursor != "" {
 		p, resp.Gaps, err = f.resume(ctx, req.Audit.Cursor, layout)
 	} else {
@@ -62,10 +67,12 @@ func (a *Audits) Feed(ctx context.Context, by records.Author, req *recantpb.Feed
 	if err != nil {
 		return nil, err
 	}
-	resp.Changes, resp.Divided = p.changes, p.divided
+	resp.Changes, resp.Divided, resp.Gaps = p.changes, p.divided, slices.DeleteFunc(resp.Gaps, f.outside)
 	resp.AsOf, resp.Cursor = uint64(f.position.AsOf), f.bearings.addTo(cursor.Encode(f.position, f.name))
 	return resp, nil
 }
+
+func (f *feed) inquiry() inquiry { return f.inquire(f.by, f.query).within(f.shards) }
 
 // begin starts a feed that has no cursor. One from now skips the changes up to a cut.
 func (f *feed) begin(ctx context.Context, fromNow bool, layout *cluster.Layout) (err error) {
@@ -111,7 +118,7 @@ func (f *feed) advance(ctx context.Context, patience time.Duration, layout *clus
 // await looks until there is a match, or its patience is spent.
 func (f *feed) await(ctx context.Context, patience time.Duration) (page, error) {
 	giveUp := time.Now().Add(patience)
-	w := f.waiting.enter(f.by.Caller(), len(f.inquire(f.by, f.query).groups))
+	w := f.waiting.enter(f.by.Caller(), len(f.inquiry().groups))
 	defer w.leave()
 	for pause := firstLook; ; pause = min(2*pause, slowestLook) {
 		if err := w.yield(ctx, f.budget); err != nil {
@@ -134,7 +141,7 @@ func (f *feed) await(ctx context.Context, patience time.Duration) (page, error) 
 // look returns a page of the matches up to a new cut, or skips them all, and moves past them.
 func (f *feed) look(ctx context.Context, skip bool) (_ page, err error) {
 	for {
-		q, position := f.inquire(f.by, f.query), f.position
+		q, position := f.inquiry(), f.position
 		q.listing = budget.ListingOf(string(f.name), 0) // its pages have a cut each, but are one listing
 		now := q.tentativeNow
 		if skip { // nothing may lie between its start and its cut

@@ -122,7 +122,7 @@ func (f *finder) readOverhang(ctx context.Context) error {
 func (one finding) place() place { return placeOf(uint64(one.version), one.key, one.txn.String()) }
 
 func (f *finder) consider(c *change.Change) error {
-	if commit := c.Commit(); commit <= f.span.After || commit > f.span.UpTo || !f.matcher.Matches(c) {
+	if commit := c.Commit(); commit <= f.span.After || commit > f.span.UpTo || !f.matcher.Matches(c) || !inShare(f.req.Share, f.group, c.Key) {
 		return nil
 	}
 	// The key is a part of its record, which may hold a megabyte of reads.

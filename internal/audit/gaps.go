@@ -101,7 +101,7 @@ func (q inquiry) pageOfGap(ctx context.Context, gap cluster.Gap, from, passed cu
 	if from.Version <= gap.After {
 		from = cursor.Cursor{Version: gap.After + 1}
 	}
-	if from.AsOf = min(gap.UpTo, lastPassed(passed)); from.Version > from.AsOf || !q.layout.HasKeysIn(gap, q.req.Keys) {
+	if from.AsOf = min(gap.UpTo, lastPassed(passed)); from.Version > from.AsOf || !q.layout.HasKeysIn(gap, q.req.Keys) || !gap.Meets(q.shards.First, q.shards.Last) {
 		return page{}, nil
 	}
 	q.req = proto.CloneOf(q.req)
@@ -109,7 +109,7 @@ func (q inquiry) pageOfGap(ctx context.Context, gap cluster.Gap, from, passed cu
 	return route.Replan(func() (page, error) {
 		q.layout = q.router.Layout()
 		q.groups = slices.DeleteFunc(filterOf(q.req).Compile().Groups(q.layout), func(g cluster.GroupID) bool { return !gap.Meets(q.layout.ShardRange(g)) })
-		return q.page(ctx, from, nil)
+		return q.within(q.shards).page(ctx, from, nil)
 	})
 }
 
@@ -141,7 +141,7 @@ func (q inquiry) checkNothingBehind(ctx context.Context, position cursor.Cursor,
 func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (p page, gaps []*recantpb.Gap, err error) {
 	unknown := f.bearings.unknown(layout)
 	for _, gap := range unknown {
-		if gap.Overlaps(f.bearings.start, lastPassed(f.position)) && layout.HasKeysIn(gap, f.query.Keys) {
+		if gap.Overlaps(f.bearings.start, lastPassed(f.position)) && layout.HasKeysIn(gap, f.query.Keys) && !f.outside(gap.Proto()) {
 			gaps = append(gaps, gap.Proto())
 		}
 	}
@@ -150,7 +150,7 @@ func (f *feed) catchUp(ctx context.Context, layout *cluster.Layout) (p page, gap
 		if from.Version < f.bearings.start {
 			from = cursor.Cursor{Version: f.bearings.start}
 		}
-		if p, err = f.inquire(f.by, f.query).pageOfGap(ctx, gap, from, f.position); err != nil {
+		if p, err = f.inquiry().pageOfGap(ctx, gap, from, f.position); err != nil {
 			return page{}, nil, err
 		} else if p.more {
 			f.bearings.again = p.end(0)

@@ -53,7 +53,7 @@ func (q inquiry) search(ctx context.Context, position cursor.Cursor, s search) (
 	ask := func(source *route.Source[match]) *wire.AuditPart {
 		part := &wire.AuditPart{
 			Caller: q.caller, Listing: uint64(q.listing), Query: queries[source.Group], DenseOnly: s.denseOnly, Testify: q.cut.Lacks(source.Group),
-			After: max(start, covered[source.Group]), UpTo: end, Limit: uint32(source.WantRows),
+			After: max(start, covered[source.Group]), UpTo: end, Limit: uint32(source.WantRows), Share: q.shareOf(source.Group),
 		}
 		switch {
 		case s.withRows:

@@ -38,9 +38,21 @@ func DecodeFeed(body []byte) (*recantpb.FeedRequest, error) {
 		Page    auditPage `json:",embed"`
 		FromNow bool      `json:"from_now"`
 		WaitMs  uint32    `json:"wait_ms"`
+		Part    *uint32   `json:"part"`
+		Parts   *uint32   `json:"parts"`
 	}
 	err := Decode(body, &form)
-	return &recantpb.FeedRequest{Audit: form.Page.proto(), FromNow: form.FromNow, WaitMs: form.WaitMs}, err
+	req := &recantpb.FeedRequest{Audit: form.Page.proto(), FromNow: form.FromNow, WaitMs: form.WaitMs}
+	if form.Part != nil {
+		req.Part = *form.Part
+	}
+	if form.Parts != nil {
+		req.Parts = *form.Parts
+	}
+	if err == nil && (form.Part != nil || form.Parts != nil) && req.Parts == 0 { // or else two zeros would be the whole feed
+		err = recantpb.ErrBadPart
+	}
+	return req, err
 }
 
 // DecodeSummarize decodes a request for an audit's counts.

@@ -13,6 +13,8 @@ const (
 	NamedTxns Feature = 5
 	// RecordCommits gives a record its commit time.
 	RecordCommits Feature = 5
+	// FeedParts has a group search only some of its shards.
+	FeedParts Feature = 5
 	// Guards adds their record, their rows, and the onset of a conflict that a caller's own value settles.
 	Guards Feature = 5
 

@@ -498,7 +498,9 @@ type AuditPart struct {
 	// Asks the group to give up where matches are far apart.
 	DenseOnly bool `protobuf:"varint,8,opt,name=dense_only,json=denseOnly,proto3" json:"dense_only,omitempty"`
 	// Asks for the replica's testimony.
-	Testify       bool `protobuf:"varint,20,opt,name=testify,proto3" json:"testify,omitempty"`
+	Testify bool `protobuf:"varint,20,opt,name=testify,proto3" json:"testify,omitempty"`
+	// Set for a part of a feed, if the group has other shards too.
+	Share         *ShardShare `protobuf:"bytes,21,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,74 @@ func (x *AuditPart) GetTestify() bool {
 	return false
 }
 
+func (x *AuditPart) GetShare() *ShardShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+// ShardShare is some of a cluster's shards, both ends included.
+type ShardShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardShare) Reset() {
+	*x = ShardShare{}
+	mi := &file_internal_replication_wire_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardShare) ProtoMessage() {}
+
+func (x *ShardShare) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardShare.ProtoReflect.Descriptor instead.
+func (*ShardShare) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShardShare) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ShardShare) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ShardShare) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 // AuditMatches has a key for each version, in history's order.
 type AuditMatches struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +686,7 @@ type AuditMatches struct {
 
 func (x *AuditMatches) Reset() {
 	*x = AuditMatches{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[5]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +698,7 @@ func (x *AuditMatches) String() string {
 func (*AuditMatches) ProtoMessage() {}
 
 func (x *AuditMatches) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[5]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +711,7 @@ func (x *AuditMatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditMatches.ProtoReflect.Descriptor instead.
 func (*AuditMatches) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuditMatches) GetVersions() []uint64 {
@@ -719,7 +789,7 @@ type AuditWants struct {
 
 func (x *AuditWants) Reset() {
 	*x = AuditWants{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[6]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +801,7 @@ func (x *AuditWants) String() string {
 func (*AuditWants) ProtoMessage() {}
 
 func (x *AuditWants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[6]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +814,7 @@ func (x *AuditWants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditWants.ProtoReflect.Descriptor instead.
 func (*AuditWants) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditWants) GetCaller() string {
@@ -814,7 +884,7 @@ type AuditRows struct {
 
 func (x *AuditRows) Reset() {
 	*x = AuditRows{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[7]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +896,7 @@ func (x *AuditRows) String() string {
 func (*AuditRows) ProtoMessage() {}
 
 func (x *AuditRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[7]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +909,7 @@ func (x *AuditRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRows.ProtoReflect.Descriptor instead.
 func (*AuditRows) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditRows) GetChanges() []*recantpb.Change {
@@ -872,7 +942,7 @@ type SummaryPart struct {
 
 func (x *SummaryPart) Reset() {
 	*x = SummaryPart{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[8]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +954,7 @@ func (x *SummaryPart) String() string {
 func (*SummaryPart) ProtoMessage() {}
 
 func (x *SummaryPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[8]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +967,7 @@ func (x *SummaryPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryPart.ProtoReflect.Descriptor instead.
 func (*SummaryPart) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SummaryPart) GetCaller() string {
@@ -952,7 +1022,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[9]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1034,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[9]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1047,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shards) GetFirst() uint32 {
@@ -1004,7 +1074,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[10]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1086,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[10]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1099,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lineage) GetAncestors() []*Ancestor {
@@ -1051,7 +1121,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_internal_replication_wire_records_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1133,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_records_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1146,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ancestor) GetShards() *Shards {
@@ -1152,7 +1222,7 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x11.recant.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\x03 \x01(\rR\tnextBytes\"\x83\x02\n" +
+	"next_bytes\x18\x03 \x01(\rR\tnextBytes\"\xb2\x02\n" +
 	"\tAuditPart\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x18\n" +
 	"\alisting\x18\x02 \x01(\x06R\alisting\x12-\n" +
@@ -1163,7 +1233,13 @@ const file_internal_replication_wire_records_proto_rawDesc = "" +
 	"\trow_bytes\x18\a \x01(\rR\browBytes\x12\x1d\n" +
 	"\n" +
 	"dense_only\x18\b \x01(\bR\tdenseOnly\x12\x18\n" +
-	"\atestify\x18\x14 \x01(\bR\atestify\"\xe4\x01\n" +
+	"\atestify\x18\x14 \x01(\bR\atestify\x12-\n" +
+	"\x05share\x18\x15 \x01(\v2\x17.recant.wire.ShardShareR\x05share\"N\n" +
+	"\n" +
+	"ShardShare\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xe4\x01\n" +
 	"\fAuditMatches\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x18\n" +
@@ -1216,44 +1292,46 @@ func file_internal_replication_wire_records_proto_rawDescGZIP() []byte {
 	return file_internal_replication_wire_records_proto_rawDescData
 }
 
-var file_internal_replication_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_replication_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_replication_wire_records_proto_goTypes = []any{
 	(*Writes)(nil),                   // 0: recant.wire.Writes
 	(*Reads)(nil),                    // 1: recant.wire.Reads
 	(*ScanPart)(nil),                 // 2: recant.wire.ScanPart
 	(*ScanRows)(nil),                 // 3: recant.wire.ScanRows
 	(*AuditPart)(nil),                // 4: recant.wire.AuditPart
-	(*AuditMatches)(nil),             // 5: recant.wire.AuditMatches
-	(*AuditWants)(nil),               // 6: recant.wire.AuditWants
-	(*AuditRows)(nil),                // 7: recant.wire.AuditRows
-	(*SummaryPart)(nil),              // 8: recant.wire.SummaryPart
-	(*Shards)(nil),                   // 9: recant.wire.Shards
-	(*Lineage)(nil),                  // 10: recant.wire.Lineage
-	(*Ancestor)(nil),                 // 11: recant.wire.Ancestor
-	(*recantpb.Write)(nil),           // 12: recant.v1.Write
-	(*recantpb.Error)(nil),           // 13: recant.v1.Error
-	(*recantpb.TransactRequest)(nil), // 14: recant.v1.TransactRequest
-	(*recantpb.Record)(nil),          // 15: recant.v1.Record
-	(*recantpb.AuditRequest)(nil),    // 16: recant.v1.AuditRequest
-	(*recantpb.Change)(nil),          // 17: recant.v1.Change
+	(*ShardShare)(nil),               // 5: recant.wire.ShardShare
+	(*AuditMatches)(nil),             // 6: recant.wire.AuditMatches
+	(*AuditWants)(nil),               // 7: recant.wire.AuditWants
+	(*AuditRows)(nil),                // 8: recant.wire.AuditRows
+	(*SummaryPart)(nil),              // 9: recant.wire.SummaryPart
+	(*Shards)(nil),                   // 10: recant.wire.Shards
+	(*Lineage)(nil),                  // 11: recant.wire.Lineage
+	(*Ancestor)(nil),                 // 12: recant.wire.Ancestor
+	(*recantpb.Write)(nil),           // 13: recant.v1.Write
+	(*recantpb.Error)(nil),           // 14: recant.v1.Error
+	(*recantpb.TransactRequest)(nil), // 15: recant.v1.TransactRequest
+	(*recantpb.Record)(nil),          // 16: recant.v1.Record
+	(*recantpb.AuditRequest)(nil),    // 17: recant.v1.AuditRequest
+	(*recantpb.Change)(nil),          // 18: recant.v1.Change
 }
 var file_internal_replication_wire_records_proto_depIdxs = []int32{
-	12, // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
-	13, // 1: recant.wire.Writes.refusal:type_name -> recant.v1.Error
-	14, // 2: recant.wire.Writes.transactions:type_name -> recant.v1.TransactRequest
-	15, // 3: recant.wire.ScanRows.records:type_name -> recant.v1.Record
-	16, // 4: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
-	17, // 5: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
-	17, // 6: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
-	16, // 7: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
-	9,  // 8: recant.wire.SummaryPart.shards:type_name -> recant.wire.Shards
-	11, // 9: recant.wire.Lineage.ancestors:type_name -> recant.wire.Ancestor
-	9,  // 10: recant.wire.Ancestor.shards:type_name -> recant.wire.Shards
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 0: recant.wire.Writes.writes:type_name -> recant.v1.Write
+	14, // 1: recant.wire.Writes.refusal:type_name -> recant.v1.Error
+	15, // 2: recant.wire.Writes.transactions:type_name -> recant.v1.TransactRequest
+	16, // 3: recant.wire.ScanRows.records:type_name -> recant.v1.Record
+	17, // 4: recant.wire.AuditPart.query:type_name -> recant.v1.AuditRequest
+	5,  // 5: recant.wire.AuditPart.share:type_name -> recant.wire.ShardShare
+	18, // 6: recant.wire.AuditMatches.rows:type_name -> recant.v1.Change
+	18, // 7: recant.wire.AuditRows.changes:type_name -> recant.v1.Change
+	17, // 8: recant.wire.SummaryPart.query:type_name -> recant.v1.AuditRequest
+	10, // 9: recant.wire.SummaryPart.shards:type_name -> recant.wire.Shards
+	12, // 10: recant.wire.Lineage.ancestors:type_name -> recant.wire.Ancestor
+	10, // 11: recant.wire.Ancestor.shards:type_name -> recant.wire.Shards
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_records_proto_init() }
@@ -1267,7 +1345,7 @@ func file_internal_replication_wire_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_records_proto_rawDesc), len(file_internal_replication_wire_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

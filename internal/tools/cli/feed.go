@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -34,6 +35,26 @@ type feedOptions struct {
 	fromNow    bool
 	cursorFile string
 	saved      string
+	part       feedPart
+}
+
+// feedPart is the value of --part.
+type feedPart struct{ part, parts uint32 }
+
+func (p *feedPart) Type() string { return "part" }
+
+func (p *feedPart) String() string {
+	if p.parts == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d", p.part, p.parts)
+}
+
+func (p *feedPart) Set(text string) error {
+	if _, err := fmt.Sscanf(text, "%d/%d", &p.part, &p.parts); err != nil || p.String() != text || p.part == 0 || p.part > p.parts {
+		return errors.New("give a part and the number of parts, such as 2/8")
+	}
+	return nil
 }
 
 // feedSource is a client.
@@ -61,7 +82,7 @@ func (a *app) followChanges(ctx context.Context, c feedSource, query *recantpb.A
 		a.notef("Going on from %s. To start from --cursor instead, remove that file.", f.cursorFile)
 	}
 	o.cursor = cmp.Or(f.saved, o.cursor)
-	req, printedTo := &recantpb.FeedRequest{Audit: query, FromNow: f.fromNow}, ""
+	req, printedTo := &recantpb.FeedRequest{Audit: query, FromNow: f.fromNow, Part: f.part.part, Parts: f.part.parts}, ""
 	l.fetch = func(cursor string, limit uint32) (page[*recantpb.Change], error) {
 		query.Cursor, query.Limit = cursor, limit
 		if f.fromNow && cursor == "" {

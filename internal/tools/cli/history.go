@@ -112,6 +112,7 @@ The table shows which fields each change touched. The other formats have the who
 	follow := flags.Bool("follow", false, "go on printing changes as they are made")
 	var feed feedOptions
 	flags.BoolVar(&feed.fromNow, "from-now", false, "with --follow, skip the changes made so far")
+	flags.Var(&feed.part, "part", "with --follow, print only one `share` of the keys, such as 2/8")
 	flags.StringVar(&feed.cursorFile, "cursor-file", "", "with --follow, resume from the cursor in this `file`, and keep it there")
 	for _, other := range []string{"follow", "cursor", "before", "fields"} {
 		cmd.MarkFlagsMutuallyExclusive("summary", other)
@@ -124,7 +125,7 @@ The table shows which fields each change touched. The other formats have the who
 		case len(*by) > 0 && !*summary:
 			return recantpb.Invalidf("--by needs --summary")
 		case feed != feedOptions{} && !*follow:
-			return recantpb.Invalidf("--from-now and --cursor-file need --follow")
+			return recantpb.Invalidf("--from-now, --part and --cursor-file need --follow")
 		case *summary:
 			return a.printSummary(ctx, c, &recantpb.SummarizeRequest{Audit: req, By: *by}, q.listOptions)
 		}

@@ -1,8 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/verify/faults/history"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -42,5 +45,48 @@ func (c *caller) drain(ctx context.Context, f *feed) error {
 	}
 	f.read.Pages, f.read.Query = *f.caughtUp, &pb.AuditRequest{Prefix: c.feedPrefix()}
 	c.h.Audits = append(c.h.Audits, &f.read)
+	return nil
+}
+
+// feedParts is prime, so that the parts cut through groups.
+const feedParts = 5
+
+// compareParts requires the feed's parts to give each row of a ledger once, in its order, and each key's in one part.
+func (c *caller) compareParts(ctx context.Context, ledger []*pb.Change) error {
+	status, _, err := insist(ctx, c, "status", api.Status, &pb.StatusRequest{})
+	if err != nil || status.Format < uint32(format.FeedParts) {
+		return err
+	}
+	type row struct {
+		key     string
+		version uint64
+	}
+	places, given, partOf := map[row]int{}, map[row]bool{}, map[string]uint32{}
+	for i, change := range ledger {
+		places[row{change.Key, change.Version}] = i
+	}
+	for part := uint32(1); part <= feedParts; part++ {
+		req, last := &pb.FeedRequest{Audit: &pb.AuditRequest{Prefix: c.h.Prefix, Limit: ledgerPageRows}, Part: part, Parts: feedParts}, -1
+		for more := true; more; {
+			page, _, err := insist(ctx, c, "feed", api.Feed, req)
+			if err != nil {
+				return err
+			}
+			for _, change := range page.Changes {
+				r := row{change.Key, change.Version}
+				place, listed := places[r]
+				if given[r] || listed && place < last || cmp.Or(partOf[r.key], part) != part {
+					return fmt.Errorf("part %d gives %v twice, out of order, or after another part has given its key", part, r)
+				}
+				given[r], partOf[r.key], last = true, part, max(last, place)
+			}
+			req.Audit.Cursor, more = page.Cursor, len(page.Changes) > 0
+		}
+	}
+	for r := range places {
+		if !given[r] {
+			return fmt.Errorf("no part gives %v", r)
+		}
+	}
 	return nil
 }

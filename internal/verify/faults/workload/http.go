@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -151,7 +152,9 @@ func (a *httpAPI) Audit(ctx context.Context, req *pb.AuditRequest, _ ...grpc.Cal
 }
 
 func (a *httpAPI) Feed(ctx context.Context, req *pb.FeedRequest, _ ...grpc.CallOption) (*pb.AuditResponse, error) {
-	return do(ctx, a, http.MethodPost, "audit/feed", toJSON(req.Audit), new(pb.AuditResponse))
+	body := toJSON(req.Audit)
+	maps.Copy(body, toJSON(req, "audit"))
+	return do(ctx, a, http.MethodPost, "audit/feed", body, new(pb.AuditResponse))
 }
 
 func (a *httpAPI) CreateRollback(ctx context.Context, req *pb.CreateRollbackRequest, _ ...grpc.CallOption) (*pb.Rollback, error) {

@@ -57,6 +57,9 @@ func (c *caller) settle(ctx context.Context, following *feed) error {
 	}
 	c.h.Ledger = ledger
 	asOf := pages.AsOf[0]
+	if err := patiently(func(ctx context.Context) error { return c.compareParts(ctx, ledger) }); err != nil {
+		return fmt.Errorf("following the feed in parts: %w", err)
+	}
 	for _, d := range byNode[1:] {
 		c.door = d
 		if err := patiently(func(ctx context.Context) error {

@@ -84,6 +84,8 @@ class Error(Exception):
         self.key: str | None = None
         #: With the code "guard_violated", the guard's name.
         self.guard: str | None = None
+        #: The ID by which the node that answered logs the call.
+        self.request_id: str | None = None
         #: As in Record, for a deleted one.
         self.open_conflicts: tuple[str, ...] = ()
         #: As in Record, when a record is not found.
@@ -97,6 +99,7 @@ class Error(Exception):
     def _of(cls, reply: dict) -> Error:
         error = reply["error"]
         made = cls(error["code"], error["message"], reply.get("version", error.get("version")), error.get("retry_after_ms", 0) / 1000)
+        made.request_id = error.get("request_id")
         made.open_conflicts, made.read_set = tuple(reply.get("open_conflicts", ())), reply.get("read_set")
         made.key, made.guard = error.get("key"), error.get("guard")
         return made
@@ -952,6 +955,8 @@ class Client:
                 raise Error("too_large", f"{self._urls[node].netloc} refused the request: {response.status} {response.reason}")
             raise Error("outcome_unknown", f"{self._urls[node].netloc} gave a reply that is not a node's: {response.status} {text[:200]!r}")
         self._note_token(after, response.headers["Recant-After"], reply.get("error", {}))
+        if "error" in reply:
+            reply["error"]["request_id"] = response.headers["X-Request-Id"]
         if not response.will_close:
             with self._own.lock:
                 self._own.idle[node].append(connection)

@@ -378,6 +378,17 @@ class Calm(WithClient):
         changes, _ = next(self.client.feed(prefix="fed/", cursor=cursor))
         self.assertEqual([change["key"] for change in changes], ["fed/1"])
 
+    def test_the_feeds_parts_add_up(self):
+        keys = [f"parted/{i}" for i in range(20)]
+        for key in keys:
+            self.client.put(key, 1)
+        parts = [[change["key"] for change in next(self.client.feed(prefix="parted/", part=part, parts=2))[0]] for part in (1, 2)]
+        self.assertTrue(all(parts))
+        self.assertCountEqual(parts[0] + parts[1], keys)
+        with self.assertRaises(recant.Error) as caught:
+            next(self.client.feed(part=0, parts=0))
+        self.assertEqual((caught.exception.code, len(caught.exception.request_id)), ("invalid", 32))
+
     def test_a_feed_from_now_starts_at_the_call(self):
         for key, options in (("now/plain", {}), ("now/waiting", {"wait_ms": 10_000})):
             with unittest.mock.patch.object(self.client, "call", wraps=self.client.call) as call:

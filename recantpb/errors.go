@@ -18,7 +18,13 @@ func Errorf(code Code, format string, args ...any) *Error {
 // Invalidf returns an error with the code "invalid".
 func Invalidf(format string, args ...any) *Error { return Errorf(Code_CODE_INVALID, format, args...) }
 
-func (e *Error) Error() string { return e.GetCode().Name() + ": " + e.GetMessage() }
+func (e *Error) Error() string {
+	text := e.GetCode().Name() + ": " + e.GetMessage()
+	if id := e.GetRequestId(); id != "" {
+		text += " (request " + id + ")"
+	}
+	return text
+}
 
 // Name returns the code as HTTP and the command line spell it, such as "version_mismatch".
 func (c Code) Name() string { return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_")) }

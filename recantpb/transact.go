@@ -49,5 +49,5 @@ func (b *TransactBatch) Items() (n int) {
 
 // ForKey returns a copy of a refusal that names the part of a transaction which met it.
 func (e *Error) ForKey(key string) *Error {
-	return &Error{Code: e.Code, Message: e.Message, RetryAfterMs: e.RetryAfterMs, Version: e.Version, Key: key, Guard: e.Guard, Breach: e.Breach}
+	return &Error{Code: e.Code, Message: e.Message, RetryAfterMs: e.RetryAfterMs, Version: e.Version, Key: key, Guard: e.Guard, Breach: e.Breach, RequestId: e.RequestId}
 }

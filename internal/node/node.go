@@ -263,6 +263,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
 		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
 		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
+		Log: n.Log, SlowCall: n.SlowCall,
 	})
 	if err := n.openDebts(); err != nil {
 		n.Log.Error("some operations may be missing from history, as this file cannot be read", "file", owedFile, "error", err)

@@ -48,6 +48,8 @@ type Options struct {
 	Certificate *callertls.Files
 	// StopNotice, if it is set, is how long the node serves on after it has said that it is about to stop.
 	StopNotice *time.Duration
+	// SlowCall, if it is set, is how long a call may take before it is logged.
+	SlowCall time.Duration
 	// Rescue makes the node write an operator's token for itself in Dir.
 	Rescue bool
 	// JustMade is the word of whoever has created the cluster a moment ago, and now starts it. Any other first start

@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/trail"
 	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -142,13 +144,15 @@ func Fetching(ctx context.Context, transact func() error) error {
 		if !Delayed(err) || ctx.Err() != nil {
 			return err
 		}
+		began := time.Now()
 		if l, isLocked := errors.AsType[locked](err); isLocked {
 			if stuck := l.keeper.Stuck(l.key); stuck != nil {
 				return stuck
 			}
 			ticket := locks.Ticket{ID: rand.Uint64()}
 			defer l.keeper.Leave(ticket)
-			if _, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}}, 0); ctx.Err() == nil {
+			_, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}}, 0)
+			if trail.Note(ctx, began, func() string { return "a transaction's lock" }); ctx.Err() == nil {
 				continue // if the key has become stuck, a batch can now fail that item alone
 			}
 		} else if h, held := errors.AsType[*Hold](err); held {
@@ -156,6 +160,7 @@ func Fetching(ctx context.Context, transact func() error) error {
 		} else if u, lacking := errors.AsType[unfetched](err); lacking {
 			defer u.writer.fetched.want(u.id)()
 			err = u.fetch()
+			trail.Note(ctx, began, func() string { return "old history" })
 		}
 		if err != nil {
 			return err

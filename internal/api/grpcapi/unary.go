@@ -10,6 +10,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/grpcserve"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/trail"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -88,6 +89,7 @@ func unary[Req any, PReq interface {
 }, Resp any](a *api, name string, call func(context.Context, service.Caller, PReq) (*Resp, error)) grpc.MethodDesc {
 	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		wire := ctx.(*grpcserve.Call)
+		id := addRequestID(wire)
 		var after hlc.Timestamp
 		defer func() { a.addReplyHeader(wire, after) }()
 		caller, err := a.service.Authenticate(wire.Metadata)
@@ -107,7 +109,7 @@ func unary[Req any, PReq interface {
 			return nil, a.service.Refuse(err)
 		}
 		caller.Ticket = &in.ticket
-		resp, err := call(ctx, caller, req)
+		resp, err := call(trail.Begin(ctx, id, 0), caller, req)
 		if err == nil {
 			after, err = a.service.AfterReply(caller, resp), in.ticket.HoldReply(resp)
 		}
@@ -119,7 +121,7 @@ func unary[Req any, PReq interface {
 // meant guards a call in which no list stands for everything, as protobuf cannot tell that from an empty list.
 func meant[Req, Resp any](s *service.Service, call func(context.Context, service.Caller, Req) (*Resp, error)) func(context.Context, service.Caller, Req) (*Resp, error) {
 	return func(ctx context.Context, c service.Caller, req Req) (*Resp, error) {
-		header := ctx.(*grpcserve.Call).Metadata
+		header := ctx.(*trail.Trail).Context.(*grpcserve.Call).Metadata
 		if err := cmp.Or(s.CheckAllKeysMeant(req, header(recantpb.AllKeysHeader)), s.CheckOpenListsMeant(req, header(recantpb.AnyHeader))); err != nil {
 			return nil, s.Refuse(err)
 		}
@@ -133,7 +135,13 @@ func connOf(call *grpcserve.Call) *admit.Conn {
 	return conn
 }
 
-var afterHeader = strings.ToLower(service.HeaderAfter)
+var afterHeader, requestIDHeader = strings.ToLower(service.HeaderAfter), strings.ToLower(service.HeaderRequestID)
+
+func addRequestID(call *grpcserve.Call) string {
+	id := trail.NewID(call.Metadata(service.HeaderTraceparent))
+	call.AddHeader(requestIDHeader, id)
+	return id
+}
 
 // addReplyHeader sends a causal token or, given none, the node's.
 func (a *api) addReplyHeader(call *grpcserve.Call, after hlc.Timestamp) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/apijson"
+	"github.com/harbor-mutual/recant/internal/base/trail"
 	"github.com/harbor-mutual/recant/internal/sched/admit"
 )
 
@@ -77,7 +78,7 @@ func bind[Req, Resp any](
 			return
 		}
 		caller.Ticket = &in.body.ticket
-		resp, err := call(r.Context(), caller, req)
+		resp, err := call(trail.Begin(r.Context(), w.Header().Get(service.HeaderRequestID), 0), caller, req)
 		if err == nil {
 			err = in.body.ticket.HoldReply(resp)
 		}

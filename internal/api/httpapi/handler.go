@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/api/console"
 	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/base/trail"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -59,6 +60,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		console.Serve(w, r)
 		return
 	}
+	w.Header()[service.HeaderRequestID] = []string{trail.NewID(r.Header[service.HeaderTraceparent])}
 	var allowed []string
 	for _, route := range h.routes {
 		vars, ok := match(route.pattern, r.URL.Path)

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -25,7 +26,7 @@ func (s *Service) openAudit(c Caller, req *recantpb.AuditRequest) error {
 
 // Feed returns the changes after a cursor, and the cursor to go on from.
 func (s *Service) Feed(ctx context.Context, c Caller, req *recantpb.FeedRequest) (*recantpb.AuditResponse, error) {
-	return serve(ctx, s, c, rule{name: "feed", anyOf: auditors}, func() (*recantpb.AuditResponse, error) {
+	return serve(ctx, s, c, rule{name: "feed", anyOf: auditors, waits: time.Duration(req.WaitMs) * time.Millisecond}, func() (*recantpb.AuditResponse, error) {
 		req.Audit = cmp.Or(req.Audit, &recantpb.AuditRequest{})
 		switch err := s.openAudit(c, req.Audit); {
 		case err != nil:

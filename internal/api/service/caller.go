@@ -17,6 +17,9 @@ const (
 	HeaderActor          = "Recant-Actor"
 	HeaderAfter          = "Recant-After"
 	HeaderIdempotencyKey = "Idempotency-Key"
+	HeaderTraceparent    = "Traceparent"
+	// HeaderRequestID is on every reply.
+	HeaderRequestID = "X-Request-Id"
 )
 
 // Caller is who sent a request. Only Authenticate makes one.

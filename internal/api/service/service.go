@@ -8,6 +8,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,9 @@ type Deps struct {
 	Owed File
 	// Registry takes the request metrics. If it is nil, they are not exported.
 	Registry prometheus.Registerer
+	// Log, unless it is nil, gets the calls that fail or take SlowCall. Zero stands for UsualSlowCall.
+	Log      *slog.Logger
+	SlowCall time.Duration
 }
 
 // Clock is the node's hybrid logical clock.
@@ -85,13 +89,14 @@ type Service struct {
 
 	deps    Deps
 	metrics *metrics
+	calls   callLog
 	shares  admit.Shares
 	owed    owed
 }
 
 // New returns the service over d.
 func New(d Deps) *Service {
-	s := &Service{deps: d, metrics: newMetrics(d.Registry)}
+	s := &Service{deps: d, metrics: newMetrics(d.Registry), calls: callLog{log: d.Log, slow: cmp.Or(d.SlowCall, UsualSlowCall)}}
 	s.shares.AdmitLarge = func(caller string) error {
 		return d.Records.AdmitBatch(records.InBulk(context.Background()), budget.Lane{Caller: caller}, 0)
 	}
@@ -146,6 +151,8 @@ type rule struct {
 	leadsAway bool
 	// items is how many a request has. If it fails as a whole, each counts as failed.
 	items int
+	// waits is how long the caller has asked it to wait, which does not make it slow.
+	waits time.Duration
 }
 
 func (r rule) withItems(count int) rule {
@@ -163,6 +170,7 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 	var resp *Resp
 	unexplained := recantpb.Code_CODE_UNAVAILABLE
 	err := s.letIn(ctx, c, r, start)
+	took := stages{letIn: time.Since(start)}
 	if err == nil {
 		if r.changes {
 			unexplained = recantpb.Code_CODE_OUTCOME_UNKNOWN
@@ -171,6 +179,7 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 			resp, err = contained(call)
 		}
 	}
+	took.worked = time.Since(start)
 	failure := recantpb.AsError(err, unexplained)
 	if r.changes {
 		s.awaitSuspensions(ctx, resp, failure)
@@ -180,9 +189,10 @@ func serve[Resp any](ctx context.Context, s *Service, c Caller, r rule, call fun
 			failure = unconfirmed(err, unexplained)
 		}
 	}
-	s.metrics.observe(r.name, failure.GetCode(), time.Since(start))
+	took.ended = time.Since(start)
+	s.metrics.observe(r.name, failure.GetCode(), took.ended)
 	s.metrics.observeItems(r, resp, failure)
-	if failure != nil {
+	if failure = s.calls.note(ctx, c, r, took, resp, failure); failure != nil {
 		return nil, failure
 	}
 	return resp, nil

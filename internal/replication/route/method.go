@@ -11,6 +11,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/base/trail"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/base/workers"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -216,19 +217,22 @@ func describe(err error) string {
 // It overwrites the slice.
 func (m *Method[Req, Resp]) drive(ctx context.Context, tasks []*task[Req, Resp], giveUp time.Time) {
 	inParallel(m.assign(tasks), func(tasks []*task[Req, Resp]) {
-		to, giveUp := tasks[0].to, giveUp
+		to, giveUp, began := tasks[0].to, giveUp, time.Now()
 		if giveUp.IsZero() { // a relay has room already
 			m.attemptAsModeSays(ctx, to, tasks)
 		} else {
 			giveUp = giveUp.Add(m.attemptInWaves(ctx, to, tasks))
 		}
+		trail.Note(ctx, began, func() string { return m.name + " on " + m.router.Layout().Node(to.node).Name })
 		if tasks = slices.DeleteFunc(tasks, func(t *task[Req, Resp]) bool { return !m.shouldRetry(t, to.node) }); len(tasks) == 0 {
 			return
 		}
 		if !giveUp.IsZero() && slices.ContainsFunc(tasks, func(t *task[Req, Resp]) bool { return awaitsHeir(t.err) }) {
 			giveUp = time.Now().Add(patience)
 		}
+		began = time.Now()
 		wait.Sleep(ctx, min(firstPause<<min(tasks[0].attempts/2, 8), longestPause))
+		trail.Note(ctx, began, func() string { return "a leader or a replica of " + m.router.Layout().Describe(tasks[0].group) })
 		// One slow attempt must not use up the patience before the other replicas have been tried.
 		if ctx.Err() == nil && (time.Since(giveUp) < m.router.host.Peers.Stretch(0, electionRounds) || tasks[0].attempts < leastAttempts) {
 			m.drive(ctx, tasks, giveUp)

@@ -24,7 +24,7 @@ const (
 
 func (a *app) clusterCommand() *cobra.Command {
 	return parent("cluster", "Look after a running cluster",
-		a.clusterStatusCommand(), a.joinTokenCommand(),
+		a.clusterStatusCommand(), a.topCommand(), a.joinTokenCommand(),
 		a.changeNodeCommand(recantpb.NodeAction_NODE_ACTION_DRAIN, &cobra.Command{
 			Use: "drain NODE", Short: "Move a node's replicas to other nodes, and return when it has none",
 			Long: `Move a node's replicas to other nodes, and return when it has none. It stays a member and still answers

@@ -65,6 +65,12 @@ With --join it first becomes a member of a running cluster, unless the folder is
 	certFile := flags.String("tls-cert", "", "a PEM `file` with a certificate for callers who come by another name, such as a balancer's")
 	keyFile := flags.String("tls-key", "", "the PEM `file` with its key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	flags.Func("slow-call", "log each call that takes this `duration` (default 500ms)", func(text string) (err error) {
+		if o.SlowCall, err = time.ParseDuration(text); err != nil || o.SlowCall <= 0 {
+			return errors.New("give a time such as 100ms")
+		}
+		return nil
+	})
 	flags.Func("stop-notice", "after SIGTERM, fail /readyz and serve on for this `duration` (default 5s, or none on loopback)", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		if o.StopNotice = &notice; err != nil || notice < 0 || notice > time.Minute {

@@ -84,6 +84,8 @@ workload [the drill](../docs/drill.md#the-work) models.
 | **Audit and undo** | |
 | [audit-pages](audit-pages.md) | The cost of an exported row, the rounds for a page, and fetching pages ahead |
 | [quiet-cuts](quiet-cuts.md) | A fresh cut with no sync, and where one cannot be avoided |
+| [finding-a-call](finding-a-call.md) | Request IDs, the log of slow calls, and `cluster top` |
+| [feed-in-parts](feed-in-parts.md) | Sharing a feed among consumers |
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory and after splits, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
 | [declared-state](declared-state.md) | Declaring each table once, with its fate in four events |

@@ -379,10 +379,10 @@ class Calm(WithClient):
         self.assertEqual([change["key"] for change in changes], ["fed/1"])
 
     def test_the_feeds_parts_add_up(self):
-        keys = [f"parted/{i}" for i in range(20)]
+        keys = [f"shared-feed/{i}" for i in range(20)]
         for key in keys:
             self.client.put(key, 1)
-        parts = [[change["key"] for change in next(self.client.feed(prefix="parted/", part=part, parts=2))[0]] for part in (1, 2)]
+        parts = [[change["key"] for change in next(self.client.feed(prefix="shared-feed/", part=part, parts=2))[0]] for part in (1, 2)]
         self.assertTrue(all(parts))
         self.assertCountEqual(parts[0] + parts[1], keys)
         with self.assertRaises(recant.Error) as caught:

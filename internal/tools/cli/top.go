@@ -18,7 +18,9 @@ import (
 const (
 	// Each actor's runs take a summary of their own, of which topAtOnce are under way.
 	mostTopRows, topAtOnce = 100, 4
-	longestTopSpan         = time.Hour
+	// The busiest run need not be the busiest actor's.
+	leastTopActors = 10
+	longestTopSpan = time.Hour
 )
 
 type topRow struct {
@@ -67,7 +69,7 @@ func busiestRuns(ctx context.Context, c *client.Client, prefix string, span time
 		return nil, 0, err
 	}
 	count := func(by string, actors []string) (*recantpb.Summary, error) {
-		query := &recantpb.AuditRequest{Actors: actors, Prefix: prefix, From: uint64(hlc.Timestamp(now.AsOf).Add(-span)), To: now.AsOf + 1, Limit: limit}
+		query := &recantpb.AuditRequest{Actors: actors, Prefix: prefix, From: uint64(hlc.Timestamp(now.AsOf).Add(-span)), To: now.AsOf + 1, Limit: max(limit, leastTopActors)}
 		return c.Summarize(ctx, &recantpb.SummarizeRequest{Audit: query, By: []string{by}})
 	}
 	all, err := count("actor", nil)

@@ -24,6 +24,8 @@ type Transaction struct {
 	Resolves string
 	// IfClean is as in [Write], for all the writes and the checks.
 	IfClean bool
+	// Intent is as in [Write], for the writes together. They have none of their own.
+	Intent *Intent
 	// IdempotencyKey is as in [Write].
 	IdempotencyKey string
 }
@@ -101,7 +103,7 @@ func transactionMessages(transactions []Transaction, actor string) []*recantpb.T
 		var shared recantpb.Write
 		new(t.declared()).fill(&shared, "", &refs)
 		m.Checks, m.Reads, m.Scans, m.ReadSets = refs.take(t.Checks), shared.Reads, shared.Scans, shared.ReadSets
-		m.Resolves, m.IfClean = t.Resolves, t.IfClean
+		m.Resolves, m.IfClean, m.Intent = t.Resolves, t.IfClean, t.Intent.proto()
 		m.Run, m.Reason, m.IdempotencyKey, messages[i] = t.Run, t.Reason, keys.at(i, t.IdempotencyKey), m
 	}
 	return messages

@@ -58,6 +58,8 @@ type Editor struct {
 	// IfClean makes a save fail with CodeMarked if a record that the run has read had OpenConflicts then, or has now.
 	// For the records of a scan or a lookup, only the marks that they came with count.
 	IfClean bool
+	// Intent is as in [Write]. An edit that has one saves only once.
+	Intent *Intent
 
 	client   *Client
 	ctx      context.Context
@@ -100,6 +102,8 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 		return 0, errEnded
 	} else if e.nested {
 		return 0, errNestedRun
+	} else if e.Intent != nil && e.saves.any() {
+		return 0, errSecondSave
 	}
 	base, known := e.read.baseOf(key)
 	if err := e.read.checkOneState(key); err != nil {
@@ -122,7 +126,7 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	}
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
-	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves, IfClean: e.IfClean}
+	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves, IfClean: e.IfClean, Intent: e.Intent}
 	w.ReadSets = slices.Concat(e.read.sets, e.read.wholeReadOf(w))
 	version, err := e.send(w)
 	if err == nil {

@@ -51,6 +51,8 @@ type Tx struct {
 	Resolves string
 	// IfClean is as in [Editor].
 	IfClean bool
+	// Intent is as in [Transaction].
+	Intent *Intent
 
 	// reader notes the reads. It takes only plain turns, as the others come with records that may never commit.
 	reader *Editor
@@ -98,7 +100,7 @@ func (tx *Tx) commit() (Committed, error) {
 	if tx.IfClean && read.marked != nil {
 		return Committed{}, read.marked
 	}
-	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves, IfClean: tx.IfClean}
+	t := Transaction{Writes: tx.writes, Scans: read.scans, ReadSets: read.sets, Run: tx.Run, Reason: tx.Reason, Resolves: tx.Resolves, IfClean: tx.IfClean, Intent: tx.Intent}
 	for _, key := range slices.Sorted(maps.Keys(read.keys)) {
 		if _, saves := tx.saved[key]; !saves {
 			t.Checks = append(t.Checks, Ref{key, read.keys[key].version})

@@ -131,6 +131,8 @@ type Write struct {
 	// Run names one run of a job, so that it can be audited and undone alone.
 	Run    string
 	Reason string
+	// Intent says that this write is the whole of one call of a function, which [Client.Replay] can then run again.
+	Intent *Intent
 	// Resolves is a rollback's ID. If that has an open conflict on the key, the write settles it, as the
 	// action set does. It needs the resolver role, and cannot go with Overwrite or Unconditional.
 	Resolves string

@@ -30,11 +30,14 @@ func (c *Client) Update(ctx context.Context, w Write, change func(value []byte) 
 		return 0, errNestedRun
 	}
 	if cmp.Or(w.Op, OpPut) != OpPut || w.Value != nil || w.IfVersion != 0 || w.Overwrite || w.Unconditional || w.IfChanged || w.IfNew || w.IdempotencyKey != "" || w.Resolves != "" {
-		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason, Actor and IfClean")
+		return 0, recantpb.Invalidf("an update takes only Key, Reads, Scans, ReadSets, Run, Reason, Actor, Intent and IfClean")
 	}
 	// The write can outlive this call, so it shares no memory with the caller.
 	w.Op, w.Actor, w.Reads = OpPut, cmp.Or(w.Actor, actorOf(ctx)), slices.Clone(w.Reads)
 	w.Scans, w.ReadSets = slices.Clone(w.Scans), slices.Clone(w.ReadSets)
+	if w.Intent != nil {
+		w.Intent = &Intent{w.Intent.Name, slices.Clone(w.Intent.Args)}
+	}
 	for retry := c.newRetrier(); ; {
 		version, outrun, err := c.tryUpdate(ctx, w, change)
 		if !outrun || !retry.wait(ctx) {

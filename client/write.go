@@ -136,6 +136,7 @@ func (w *Write) fill(m *recantpb.Write, actor string, refs *refRoom) {
 	m.IfVersion, m.Overwrite, m.Unconditional, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.Unconditional, w.IfChanged
 	m.IfNew, m.Run, m.Reason, m.Actor = w.IfNew, w.Run, w.Reason, cmp.Or(w.Actor, actor)
 	m.Reads, m.Resolves, m.IfClean = refs.take(w.Reads), w.Resolves, w.IfClean
+	m.Intent = w.Intent.proto()
 	for _, scan := range w.Scans {
 		m.Scans = append(m.Scans, scan.proto())
 	}

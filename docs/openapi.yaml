@@ -1282,6 +1282,13 @@ components:
         cursor: {$ref: "#/components/schemas/Cursor"}
         read_set: {$ref: "#/components/schemas/ReadSet"}
         gaps: {$ref: "#/components/schemas/Gaps"}
+    Intent:
+      type: object
+      description: The work that a write or a transaction is the whole of, so that a replay can do it again.
+      required: [name]
+      properties:
+        name: {type: string, maxLength: 128}
+        args: {description: "Up to 4 KiB of JSON: what came from outside, and never a value that was read."}
     Put:
       type: object
       description: With neither if_version nor overwrite, it only creates.
@@ -1298,6 +1305,7 @@ components:
         run: {type: string}
         reason: {type: string}
         resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
+        intent: {$ref: "#/components/schemas/Intent"}
     Patch:
       type: object
       description: An RFC 7396 merge patch. It needs if_version or unconditional.
@@ -1314,6 +1322,7 @@ components:
         run: {type: string}
         reason: {type: string}
         resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
+        intent: {$ref: "#/components/schemas/Intent"}
     Delete:
       type: object
       description: It needs if_version or overwrite.
@@ -1328,6 +1337,7 @@ components:
         run: {type: string}
         reason: {type: string}
         resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
+        intent: {$ref: "#/components/schemas/Intent"}
     Write:
       type: object
       required: [op, key]
@@ -1347,6 +1357,7 @@ components:
         run: {type: string}
         reason: {type: string}
         resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
+        intent: {$ref: "#/components/schemas/Intent"}
         actor: {type: string}
         idempotency_key: {type: string}
     Batch:
@@ -1367,6 +1378,7 @@ components:
         run: {type: string}
         reason: {type: string}
         resolves: {type: string, description: "A rollback whose open conflict on the key is settled."}
+        intent: {$ref: "#/components/schemas/Intent"}
         idempotency_key: {type: string}
     Check:
       type: object
@@ -1599,6 +1611,7 @@ components:
         txn: {type: string}
         rollback: {type: string}
         restores: {$ref: "#/components/schemas/Version"}
+        intent: {$ref: "#/components/schemas/Intent"}
         value: {$ref: "#/components/schemas/Value"}
         before: {$ref: "#/components/schemas/Value"}
         fields: {type: array, items: {$ref: "#/components/schemas/FieldChange"}}

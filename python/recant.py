@@ -38,6 +38,8 @@ from typing import Any, TypeVar
 __all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot", "Transaction"]
 
 T = TypeVar("T")
+#: The name of a function, and its arguments, which hold only what came from outside. See Client.replay.
+Intent = tuple[str, Any]
 
 _TRANSIENT = {"overloaded", "unavailable", "outcome_unknown"}
 _CODES = _TRANSIENT | {"invalid", "unauthenticated", "forbidden", "actor_suspended", "not_found", "exists", "unchanged",
@@ -734,7 +736,7 @@ class Client:
         return pages(fetch({**body, "wait_ms": 0}) if body.get("from_now") and not body.get("cursor") else None)
 
     def edit(self, function: Callable[[Editor], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None,
-             if_clean: bool = False) -> T:
+             if_clean: bool = False, intent: Intent | None = None) -> T:
         """Call function with an Editor, and return what it does.
 
         If a save finds that its record has changed, function is called again from the start, and edits take
@@ -747,7 +749,7 @@ class Client:
         retry, turn_s = _Retry(self._retry_for), _LEAST_TURN_S
         lost_on = turn_first_at = None
         while True:
-            editor = Editor(self, run, reason, turn_s, resolves, if_clean)
+            editor = Editor(self, run, reason, turn_s, resolves, if_clean, intent)
             if turn_first_at is not None:
                 editor._await_turns([turn_first_at])
             try:
@@ -779,7 +781,7 @@ class Client:
         return self._send("POST", "/v1/transact", body, {}, changes=bool(body["writes"]))
 
     def transact(self, function: Callable[[Transaction], T], *, run: str | None = None, reason: str | None = None, resolves: str | None = None,
-                 if_clean: bool = False) -> T:
+                 if_clean: bool = False, intent: Intent | None = None) -> T:
         """Call function with a Transaction, apply all that it saved or nothing, and return what it did.
 
         Every record that it read at present must be unchanged by then, and is declared on every save. Otherwise function
@@ -789,7 +791,7 @@ class Client:
         losses: Counter[str] = Counter()
         turns_first: list[str] = []
         while True:
-            transaction = Transaction(self, run, reason, turn_s, resolves, if_clean)
+            transaction = Transaction(self, run, reason, turn_s, resolves, if_clean, intent)
             transaction._reader._await_turns(turns_first)
             try:
                 return transaction._run(function)
@@ -1136,12 +1138,16 @@ _Show = Callable[[Record, str], "Record | None"]
 class Editor:
     """One run of an edit. It notes what is read, and declares it on what is saved."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None, if_clean: bool = False):
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None, if_clean: bool = False,
+                 intent: Intent | None = None):
         self._client, self._labels = client, {"run": run, "reason": reason}
         if resolves is not None:
             self._labels["resolves"] = resolves
         if if_clean:
             self._labels["if_clean"] = True
+        if intent is not None:
+            name, args = intent
+            self._labels["intent"] = {"name": name, "args": copy.deepcopy(args)}  # the function may change its own
         # The time since _began is the run's own work, and no wait for a turn.
         self._turn_s, self._began = turn_s, time.monotonic()
         self._turns: set[str] = set()  # the keys at which it has waited for one
@@ -1314,6 +1320,8 @@ class Editor:
 
     def _save(self, op: str, key: str, **content: Any) -> str:
         self._check_may_save()
+        if "intent" in self._labels and (self._applied or self._unknown):
+            raise Error("invalid", "an edit with an intent saves only once; use a transaction for more")
         self._refuse_if_marked()
         view = self._view
         state = view.state(key)
@@ -1351,8 +1359,9 @@ class Editor:
 class Transaction:
     """One run of a transaction. Its reads show its own saves, which are applied together once the function has returned."""
 
-    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None, if_clean: bool = False):
-        self._client, self._reader = client, Editor(client, run, reason, turn_s, resolves, if_clean)
+    def __init__(self, client: Client, run: str | None, reason: str | None, turn_s: float, resolves: str | None = None, if_clean: bool = False,
+                 intent: Intent | None = None):
+        self._client, self._reader = client, Editor(client, run, reason, turn_s, resolves, if_clean, intent)
         self._seen: dict[str, Record] = {}  # the first whole read of each key at present
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}

@@ -13,6 +13,9 @@ const (
 	MaxFields      = 1000 // that a read names
 	MaxFieldBytes  = 1024
 
+	MaxIntentNameBytes = 128
+	MaxIntentArgsBytes = 4096
+
 	// A call with more than MaxForegroundItems is a job's. Fewer are people's edits that a client has gathered.
 	MaxForegroundItems = 64
 

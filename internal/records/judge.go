@@ -99,7 +99,7 @@ func (j *judge) changeOf(write *recantpb.Write, digest change.Digest) *change.Ch
 	*c = change.Change{
 		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional,
 		Reads: change.AppendRefs(c.Reads[:0], write.Reads), Scans: scansOf(write),
-		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Request: digest,
+		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Intent: change.IntentOf(write.Intent), Request: digest,
 	}
 	if write.Finding.GetSettles() {
 		makeResolve(c, write)

@@ -81,6 +81,10 @@ func digestOf(write *recantpb.Write, requestID uint64) change.Digest {
 	if write.Resolves != "" {
 		hashText(&d, write.Resolves)
 	}
+	if write.Intent != nil {
+		hashText(&d, write.Intent.Name)
+		_, _ = d.Write(write.Intent.Args)
+	}
 	return change.Digest{ID: requestID, Body: uint32(d.Sum64())}
 }
 

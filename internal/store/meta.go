@@ -20,8 +20,11 @@ const (
 	metaScans         = 0x80
 )
 
-// metaTxn is in a second byte of flags, which follows all the rest if there is one.
-const metaTxn = 0x01
+// A second byte of flags follows all the rest, if one of these is set.
+const (
+	metaTxn    = 0x01
+	metaIntent = 0x02
+)
 
 // appendOlder encodes a version below base as the distance to it, and no version as zero.
 // Neighbouring keys that were last written together have the same distance, which compresses.
@@ -107,8 +110,17 @@ func appendAfterReads(dst []byte, c *change.Change) []byte {
 			dst = appendOlder(dst, c.Version, scan.AsOf)
 		}
 	}
+	var flags byte
 	if c.Txn.Commit != 0 {
-		dst = codec.AppendUvarints(append(dst, metaTxn), uint64(c.Members), uint64(c.Txn.Shard), uint64(c.Version-c.Txn.Commit))
+		flags = metaTxn
+	}
+	if c.Intent.Name != "" {
+		dst = codec.AppendBytes(codec.AppendBytes(append(dst, flags|metaIntent), c.Intent.Name), c.Intent.Args)
+	} else if flags != 0 {
+		dst = append(dst, flags)
+	}
+	if c.Txn.Commit != 0 {
+		dst = codec.AppendUvarints(dst, uint64(c.Members), uint64(c.Txn.Shard), uint64(c.Version-c.Txn.Commit))
 	}
 	if len(c.Others) > 0 || c.Attempt != 0 {
 		dst = codec.AppendUvarints(dst, c.Attempt, uint64(c.JointReads), uint64(len(c.Others)))
@@ -167,10 +179,15 @@ func decodeMeta(c *change.Change, version hlc.Timestamp, record []byte, from *le
 			c.Scans = append(c.Scans, readScan(&r, version))
 		}
 	}
-	if c.Txn, c.Members = (change.TxnID{}), 0; r.More() {
-		if r.Byte() != metaTxn {
+	if flags = 0; r.More() {
+		if flags = r.Byte(); flags == 0 || flags > metaTxn|metaIntent {
 			r.Fail()
 		}
+	}
+	if c.Intent = (change.Intent{}); flags&metaIntent != 0 {
+		c.Intent = change.Intent{Name: viewString(r.Bytes()), Args: viewString(r.Bytes())}
+	}
+	if c.Txn, c.Members = (change.TxnID{}), 0; flags&metaTxn != 0 {
 		c.Members, c.Txn.Shard, c.Txn.Commit = int(r.Uvarint()), uint32(r.Uvarint()), cmp.Or(readOlder(&r, version), version)
 	}
 	if c.Others, c.Attempt, c.JointReads = nil, 0, 0; r.More() {

@@ -127,6 +127,9 @@ func (s *Service) hideOutside(ctx context.Context, c Caller, changes []*recantpb
 		return nil
 	}
 	for _, change := range changes {
+		if change.Intent != nil { // its arguments may tell of other records
+			change.Intent = &recantpb.Intent{Name: change.Intent.Name}
+		}
 		change.Reads = visible(c, change.Reads)
 		change.Scans = slices.DeleteFunc(slices.Clone(change.Scans), func(scan *recantpb.ScanRange) bool { return !c.claims.Covers(scan.Prefix) })
 	}

@@ -59,8 +59,11 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		if t.IfClean || slices.ContainsFunc(t.Writes, (*recantpb.Write).GetIfClean) {
 			clean = clean.with(i, t)
 		}
-		var refusal error
-		if newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) }); refusal != nil {
+		refusal := s.shareIntent(t)
+		if refusal == nil {
+			newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) })
+		}
+		if refusal != nil {
 			refusals.refuseIf(i, refusal)
 			if err := c.Ticket.HoldRows(refusals.refusalBytes); err != nil {
 				return nil, err

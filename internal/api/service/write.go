@@ -36,6 +36,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 				clean = clean.with(i, &recantpb.TransactRequest{Writes: []*recantpb.Write{w}})
 			}
 			open, refusal := c.prepare(w)
+			refusal = cmp.Or(refusal, s.prepareIntent(w.GetIntent()))
 			if doubts = doubts.with(i, open); refusal != nil {
 				b.refuseIf(i, refusal)
 				if err := c.Ticket.HoldRows(b.refusalBytes); err != nil {

@@ -128,6 +128,7 @@ func changeForm(c *recantpb.Change) any {
 		Rollback string         `json:"rollback,omitzero"`
 		Restores version        `json:"restores,omitzero"`
 		Txn      string         `json:"txn,omitzero"`
+		Intent   *intent        `json:"intent,omitzero"`
 		Value    jsontext.Value `json:"value,omitzero"`
 
 		Before        jsontext.Value          `json:"before,omitzero"`
@@ -135,7 +136,7 @@ func changeForm(c *recantpb.Change) any {
 		FieldsOmitted uint32                  `json:"fields_omitted,omitzero"`
 	}{
 		c.Key, version(c.Version), instant(change.CommitOf(c.Version, c.Txn)), c.Actor, c.Via, Name(c.Op), version(c.Prev),
-		mapped(c.Reads, refForm), mapped(c.Scans, scanRangeForm), c.Run, c.Reason, c.Rollback, version(c.Restores), c.Txn, document(c.Value),
+		mapped(c.Reads, refForm), mapped(c.Scans, scanRangeForm), c.Run, c.Reason, c.Rollback, version(c.Restores), c.Txn, intentForm(c.Intent), document(c.Value),
 		document(c.Before), c.Fields, c.FieldsOmitted,
 	}
 }

@@ -43,6 +43,7 @@ func DecodeTransact(body []byte) (*recantpb.TransactRequest, error) {
 		Reason         string            `json:"reason"`
 		Resolves       name              `json:"resolves"`
 		IfClean        bool              `json:"if_clean"`
+		Intent         *intent           `json:"intent"`
 		IdempotencyKey name              `json:"idempotency_key"`
 	}
 	if err := Decode(body, &form); err != nil {
@@ -50,7 +51,7 @@ func DecodeTransact(body []byte) (*recantpb.TransactRequest, error) {
 	}
 	t := &recantpb.TransactRequest{
 		Checks: form.Checks, Reads: form.Reads, Scans: form.Scans, ReadSets: form.ReadSets, Run: form.Run, Reason: form.Reason, IdempotencyKey: []byte(form.IdempotencyKey),
-		Resolves: string(form.Resolves), IfClean: form.IfClean,
+		Resolves: string(form.Resolves), IfClean: form.IfClean, Intent: form.Intent.proto(),
 	}
 	for i, text := range form.Writes {
 		item := DecodeItem(text)

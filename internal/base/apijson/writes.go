@@ -24,6 +24,7 @@ type write struct {
 	Run           string         `json:"run"`
 	Reason        string         `json:"reason"`
 	Resolves      name           `json:"resolves"`
+	Intent        *intent        `json:"intent"`
 }
 
 type reads []*recantpb.Ref
@@ -82,7 +83,7 @@ func (f *write) proto(op recantpb.Op, key string) (*recantpb.Write, error) {
 	w := &recantpb.Write{
 		Op: op, Key: key, Value: f.Value, IfVersion: uint64(f.IfVersion), Overwrite: f.Overwrite,
 		Unconditional: f.Unconditional, IfChanged: f.IfChanged, IfClean: f.IfClean, Run: f.Run, Reason: f.Reason,
-		Reads: f.Reads, Scans: f.Scans, ReadSets: f.ReadSets, Resolves: string(f.Resolves),
+		Reads: f.Reads, Scans: f.Scans, ReadSets: f.ReadSets, Resolves: string(f.Resolves), Intent: f.Intent.proto(),
 	}
 	switch {
 	case op == recantpb.Op_OP_PATCH && f.Value != nil:

@@ -50,6 +50,8 @@ type Change struct {
 	Scans []Scan
 
 	Actor, Via, Run, Reason string
+	// Intent is the work that made it, if its writer said.
+	Intent Intent
 
 	// Rollback is set on a revert and on a resolve.
 	Rollback string
@@ -93,7 +95,7 @@ func (c *Change) Proto(value []byte) *recantpb.Change {
 	return &recantpb.Change{
 		Key: c.Key, Version: uint64(c.Version), Prev: uint64(c.Prev), Op: recantpb.Op(c.Op),
 		Reads: reads, Scans: scans, Value: value, Actor: c.Actor, Via: c.Via, Run: c.Run, Reason: c.Reason,
-		Rollback: c.Rollback, Restores: uint64(c.Restores), Txn: c.Txn.String(),
+		Rollback: c.Rollback, Restores: uint64(c.Restores), Txn: c.Txn.String(), Intent: c.Intent.Proto(),
 	}
 }
 

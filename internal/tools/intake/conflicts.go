@@ -25,7 +25,7 @@ var (
 		"time", "actor", "read_set", "open_conflicts",
 	}
 	// itemNames are what only an item of a batch can say.
-	itemNames = []string{"patch", "overwrite", "unconditional", "if_changed", "if_clean", "reads", "scans", "read_sets", "run", "resolves", "idempotency_key"}
+	itemNames = []string{"patch", "overwrite", "unconditional", "if_changed", "if_clean", "reads", "scans", "read_sets", "run", "resolves", "intent", "idempotency_key"}
 
 	errConflictColumns = recantpb.Invalidf(`a table needs the columns "key" and "value", and exactly one of %q`, versionNames)
 	// A script that copies "merged" leaves null where there is none.

@@ -309,6 +309,9 @@ func writeOf(w *recantpb.Write, defaults client.Write) client.Write {
 		Actor: cmp.Or(w.Actor, defaults.Actor), Run: cmp.Or(w.Run, defaults.Run), Reason: cmp.Or(w.Reason, defaults.Reason),
 		Resolves: cmp.Or(w.Resolves, defaults.Resolves),
 	}
+	if w.Intent != nil {
+		write.Intent = &client.Intent{Name: w.Intent.Name, Args: w.Intent.Args}
+	}
 	for _, read := range w.Reads {
 		write.Reads = append(write.Reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
 	}

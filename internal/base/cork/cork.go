@@ -38,6 +38,9 @@ func Under(raw net.Conn) net.Conn { return &socket{Conn: rawio.Conn(raw)} }
 // Unanswered is for rawio.Unanswered.
 func (s *socket) Unanswered() time.Duration { return rawio.Unanswered(s.Conn) }
 
+// Resends is for rawio.Resends.
+func (s *socket) Resends() int { return rawio.Resends(s.Conn) }
+
 func (s *socket) Write(record []byte) (int, error) {
 	if outbox := s.outbox.Load(); outbox != nil {
 		outbox.add(record)

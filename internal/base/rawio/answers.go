@@ -24,3 +24,18 @@ func Unanswered(c net.Conn) time.Duration {
 	}
 	return since
 }
+
+// Resends returns how often in a row TCP has sent a connection's oldest bytes again, for want of an acknowledgement.
+// It waits twice as long each time, for up to two minutes, and sends nothing else meanwhile. The result is zero where the
+// system cannot tell. A connection that is not the system's may have a method of this name.
+func Resends(c net.Conn) (count int) {
+	switch c := c.(type) {
+	case interface{ Resends() int }:
+		return c.Resends()
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { count = resends(fd) }) // as above
+		}
+	}
+	return count
+}

@@ -13,3 +13,11 @@ func unanswered(fd uintptr) time.Duration {
 	}
 	return time.Duration(info.Last_ack_recv) * time.Millisecond
 }
+
+func resends(fd uintptr) int {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Retransmits)
+}

@@ -5,3 +5,5 @@ package rawio
 import "time"
 
 func unanswered(uintptr) time.Duration { return Never }
+
+func resends(uintptr) int { return 0 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/rawio"
 	"github.com/harbor-mutual/recant/internal/base/vtcodec"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
@@ -25,6 +26,9 @@ const (
 	// A ping queues behind replies, so it is excused if flowingBytes of them arrived meanwhile. It also queues behind
 	// requests, so while the node answers on another connection, one is excused for each flowingBytes that may be ahead of it.
 	flowingBytes = 64 << 10
+	// A connection on which TCP has resent staleResends times has heard nothing for over a second, and TCP's next
+	// try is further off than that. After a partition it may be minutes off, while a new connection works at once.
+	staleResends = 3
 	// idleAfter closes the connections that one audit or status opened to every node.
 	idleAfter = 2 * time.Minute
 	// maxDialing handshakes finish within dialTimeout on one busy core. A thousand at once all fail.
@@ -45,6 +49,14 @@ type callConn struct {
 	pinging      atomic.Bool
 	// patience is the dialPatience with which it was made.
 	patience time.Duration
+	// socket is the last that was dialled.
+	socket atomic.Pointer[net.Conn]
+}
+
+// stale finds what no ping has: a call that is given up before it is late leaves its bytes unsent, and nobody waiting.
+func (c *callConn) stale() bool {
+	socket := c.socket.Load()
+	return socket != nil && rawio.Resends(*socket) >= staleResends
 }
 
 type countingConn struct {
@@ -67,6 +79,10 @@ func (c countingConn) Write(p []byte) (int, error) {
 // fails within about a second if the node is paused or cut off.
 func (t *Transport) Call(ctx context.Context, to cluster.NodeID, call func(context.Context, *grpc.ClientConn) error) error {
 	conn, err := t.conn(to)
+	if err == nil && conn.stale() {
+		t.dropConn(to, conn)
+		conn, err = t.conn(to)
+	}
 	if err != nil {
 		return UnreachableError{t.View.Layout().Node(to).Name}
 	}
@@ -225,6 +241,7 @@ func (t *Transport) newConn(to cluster.NodeID, windowBytes int32) (*callConn, er
 		if failed.Store(err != nil); err != nil {
 			return nil, err
 		}
+		conn.socket.Store(new(secure.NetConn()))
 		return countingConn{t.forCalls(secure), conn}, nil
 	}
 	var err error

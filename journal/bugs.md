@@ -254,3 +254,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A token of a key from the region's last second cannot take over](bugs/standby-lacks-the-newest-key.md).
 - [A refused `local add --standby` counts toward `local up --standby`](bugs/refused-standby-counts-as-added.md).
 - [A region that is lost amid a switch is never fenced, and exports nothing](bugs/region-lost-amid-switch-is-not-fenced.md).
+- [After a partition, calls queued behind TCP's backoff](bugs/call-queues-behind-tcp-backoff.md).
+- [A sweep of a large group stopped its whole node](bugs/sweep-of-heads-stops-the-node.md).

@@ -249,15 +249,13 @@ func (g *Group) storedHeads(step func() error) (heads []hlc.Timestamp, err error
 	return headsIn(rows, step)
 }
 
-func headsIn(rows *kv.Cursor, step func() error) (heads []hlc.Timestamp, _ error) {
-	for ok := rows.Seek(headPrefix); ok && strings.HasPrefix(rows.Key, headPrefix); ok = rows.Next() {
-		if heads = append(heads, versionOf(rows.Value)); len(heads)%warmRows == 0 {
-			if err := step(); err != nil {
-				return nil, err
-			}
+func headsIn(rows *kv.Cursor, step func() error) ([]hlc.Timestamp, error) {
+	heads, err := collectInSteps(func(yield func(hlc.Timestamp) bool) {
+		for ok := rows.Seek(headPrefix); ok && strings.HasPrefix(rows.Key, headPrefix) && yield(versionOf(rows.Value)); {
+			ok = rows.Next()
 		}
-	}
-	return heads, rows.Err()
+	}, step)
+	return heads, cmp.Or(err, rows.Err())
 }
 
 func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error {

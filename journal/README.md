@@ -99,6 +99,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [following](following.md) | Finished rollbacks sleep until a change concerns them |
 | [undo-cliffs](undo-cliffs.md) | What made an undo of Harbor's size take minutes, and a search that repeats only what it lost |
 | [search-without-barriers](search-without-barriers.md) | Groups that hear a search's news at their own pace, and nodes that pass it on |
+| [digests-for-new-leaders](digests-for-new-leaders.md) | What a search tells a new leader, and when that one only stands in |
 | [conflict-list](conflict-list.md) | A long list that waits for no other node between its pages |
 | [units-in-the-groups](units-in-the-groups.md) | Linking and reverting transactions without the driver, and commits in step |
 | [joining-scans](joining-scans.md) | One join for many scans and lookups, and why windows hid it |

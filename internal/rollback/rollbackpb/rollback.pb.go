@@ -1570,7 +1570,9 @@ type StepResponse struct {
 	Placings    []byte `protobuf:"bytes,60,opt,name=placings,proto3" json:"placings,omitempty"`
 	More        bool   `protobuf:"varint,24,opt,name=more,proto3" json:"more,omitempty"`
 	// The node does not hold some of the request's news, so the group has heard none of it.
-	Lacks         bool `protobuf:"varint,26,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks bool `protobuf:"varint,26,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// How many times the cluster has lost history, as far as the group knows.
+	Gaps          uint32 `protobuf:"varint,27,opt,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1743,6 +1745,13 @@ func (x *StepResponse) GetLacks() bool {
 		return x.Lacks
 	}
 	return false
+}
+
+func (x *StepResponse) GetGaps() uint32 {
+	if x != nil {
+		return x.Gaps
+	}
+	return 0
 }
 
 // Repair is a write or a transaction that made resolves, and declared scans.
@@ -3337,7 +3346,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x15.recant.rollback.NewsR\x05entry\x12-\n" +
 	"\x04rows\x18\x02 \x03(\v2\x19.recant.rollback.Gift.RowR\x04rows\x1a\x1b\n" +
 	"\x03Row\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xea\x04\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xfe\x04\n" +
 	"\fStepResponse\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x19\n" +
@@ -3362,7 +3371,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\aperiods\x18\x17 \x01(\fR\aperiods\x12\x1a\n" +
 	"\bplacings\x18< \x01(\fR\bplacings\x12\x12\n" +
 	"\x04more\x18\x18 \x01(\bR\x04more\x12\x14\n" +
-	"\x05lacks\x18\x1a \x01(\bR\x05lacks\"`\n" +
+	"\x05lacks\x18\x1a \x01(\bR\x05lacks\x12\x12\n" +
+	"\x04gaps\x18\x1b \x01(\rR\x04gaps\"`\n" +
 	"\x06Repair\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12*\n" +

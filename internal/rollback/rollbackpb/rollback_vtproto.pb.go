@@ -1533,6 +1533,13 @@ func (m *StepResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Gaps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gaps))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Lacks {
 		i--
 		if m.Lacks {
@@ -3841,6 +3848,9 @@ func (m *StepResponse) SizeVT() (n int) {
 	}
 	if m.Lacks {
 		n += 3
+	}
+	if m.Gaps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gaps))
 	}
 	l = len(m.Placings)
 	if l > 0 {
@@ -8351,6 +8361,25 @@ func (m *StepResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lacks = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
+			}
+			m.Gaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gaps |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Placings", wireType)

@@ -18,7 +18,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
@@ -518,16 +517,17 @@ var harborCases = []harborCase{
 	{name: "cold handovers", lossEvery: 5.5, wholeNode: true, handover: true, cold: true},
 }
 
-// overTwiceCalm has the losses begin at other moments too, as one more or less moves a run by five seconds.
-func overTwiceCalm(t *testing.T, size [2]int, d *damage, c harborCase, calm float64) error {
+// requireTwiceCalm has the losses begin at other moments too, as one more or less moves a run by five seconds.
+func requireTwiceCalm(t *testing.T, size [2]int, d *damage, c harborCase, calm float64) {
 	for first := c.lossEvery; first > 0; first -= 0.25 {
 		h := newHarbor(size[0], size[1], d, c)
 		h.nextLoss = first
 		if plan, started := h.undo(t); plan.seconds+started.seconds > 2*calm {
-			return fmt.Errorf("with the first loss at %.2f s it took %.1f s, and calm %.1f", first, plan.seconds+started.seconds, calm)
+			t.Errorf("with the first loss at %.2f s it took %.1f s, and calm %.1f", first, plan.seconds+started.seconds, calm)
+		} else {
+			t.Logf("with the first loss at %.2f s: %.1f s", first, plan.seconds+started.seconds)
 		}
 	}
-	return nil
 }
 
 func TestHarborsUndo(t *testing.T) {
@@ -553,11 +553,11 @@ func TestHarborsUndo(t *testing.T) {
 				}
 				row := fmt.Sprintf("%4d nodes %4d groups, %-14s %6.1f s | plan: %v | real: %v", size[0], size[1], c.name, took, plan, started)
 				t.Log(row)
-				if all := len(d.shard) - 1; !*harborRuns && (plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold && !c.wholeNode || took > 30 && !c.cold || took > 120) {
+				if all := len(d.shard) - 1; !*harborRuns && (plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 3*calm && c.handover || took > 120) {
 					t.Errorf("%s, finding %d of %d versions; calm, it took %.1f s", row, plan.found, all, calm)
 				}
 				if !*harborRuns && *harborOnly == "" && c.wholeNode && !c.cold {
-					knownbug.Shows(t, "lost-nodes-more-than-double-undo", overTwiceCalm(t, size, d, c, calm))
+					requireTwiceCalm(t, size, d, c, calm)
 				}
 			}
 		}

@@ -28,6 +28,8 @@ type member struct {
 
 	// standsIn says that it looks only for the readers of news.
 	standsIn bool
+	// digest stands for the entries that it has heard, until it has been sent.
+	digest *pb.News
 	// rejoined says that it has taken another's place, and so may name what the log has, which known then has.
 	rejoined bool
 	known    *sought
@@ -43,6 +45,8 @@ type member struct {
 type past struct {
 	named tally
 	heard int
+	// gaps is what the first of them knew of.
+	gaps uint32
 }
 
 const (
@@ -58,7 +62,7 @@ func (m *member) do() pb.StepRequest_Do { return m.req.GetDo() }
 
 // rests reports whether it has told all that follows from what it has heard.
 func (m *member) rests() bool {
-	return m.do() == pb.StepRequest_CLOSE || m.reply != nil && !m.more && m.do() != pb.StepRequest_OPEN
+	return m.do() == pb.StepRequest_CLOSE || m.reply != nil && !m.more && m.digest == nil && m.do() != pb.StepRequest_OPEN
 }
 
 func (m *member) closed() bool { return m.do() == pb.StepRequest_CLOSE && m.reply != nil }

@@ -24,6 +24,8 @@ type news struct {
 	// The oldest mistaken read is of a version that no mistake has tainted, so mistakes cannot vouch for each other.
 	hashCut uint32
 	relied  mentions
+	// reliedBy has all that the leaders of each group have relied on, encoded, for as long as there is room.
+	reliedBy map[cluster.GroupID][][]byte
 
 	// unsent has so many mentions that wait for an entry with room for them.
 	unsent  merger
@@ -72,6 +74,38 @@ func (n *news) add(g cluster.GroupID, encoded []byte, t tally) {
 	if n.waiting += int(t.count); n.room >= 0 && t.count > 0 {
 		n.byGroup[g], n.room = append(n.byGroup[g], encoded), n.room-int64(cap(encoded))
 	}
+}
+
+// rely takes the reads that a group has matched with the log.
+func (n *news) rely(g cluster.GroupID, encoded []byte) error {
+	if n.room >= 0 && len(encoded) > 0 {
+		n.reliedBy[g], n.room = append(n.reliedBy[g], encoded), n.room-int64(cap(encoded))
+	}
+	return n.relied.addEncoded(encoded, n.pace)
+}
+
+// digestFor returns an entry with only the mentions that a group's leaders have found readers of. To that group it tells
+// as much as all the entries that they have heard, if those have cut hashes and no scans. It returns nil if it would have over so many.
+func (n *news) digestFor(g cluster.GroupID, most int) *pb.News {
+	var all merger
+	for _, encoded := range n.reliedBy[g] {
+		all.add(encoded, 0)
+	}
+	told := &pb.StepRequest{HashCut: n.hashCut} // so a mistake is made again, and a new driver hears of it
+	var last hlc.Timestamp
+	for count, lastHash := 0, uint64(0); all.more(); {
+		version, hash := all.pop()
+		if version == last && hash == lastHash {
+			continue
+		}
+		if count++; count > most {
+			return nil
+		} else if count%visitsPerPace == 0 {
+			n.pace()
+		}
+		told.Tainted, last, lastHash = appendMention(told.Tainted, version-last, hash, n.hashCut), version, hash
+	}
+	return &pb.News{Name: rand.Uint64(), Told: told}
 }
 
 // namedBy returns all that the log has from a group, as long as it has had room.

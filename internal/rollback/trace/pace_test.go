@@ -123,13 +123,17 @@ func addTargets(w *world, n int) *world {
 }
 
 func TestANewLeaderIsSentOnlyTheNewsThatItsNodeLacks(t *testing.T) {
-	for _, lacks := range []bool{false, true} {
+	// After a recovery it has to hear all the log. Otherwise it needs no entry that its group has heard.
+	for _, c := range []struct{ lacks, recovered bool }{{false, true}, {true, true}, {false, false}, {true, false}} {
 		const targets = 3000
 		sent := 0
 		w, e := searchedChain(format.Newest, false, func(g *group, req *pb.StepRequest) {
 			if w := g.world; g.id == 1 && w.calls == 80 {
-				if g.lose(); lacks {
+				if g.lose(); c.lacks {
 					w.memory.given.dropWhile(func(shelved) bool { return true })
+				}
+				if c.recovered {
+					w.gaps++
 				}
 			}
 			for _, e := range req.GetNews() {
@@ -140,8 +144,8 @@ func TestANewLeaderIsSentOnlyTheNewsThatItsNodeLacks(t *testing.T) {
 		if !slices.Equal(traced(t, addTargets(w, targets), chainEnd), swept(t, addTargets(chainWorld(chainHops, false), targets), chainEnd)) {
 			t.Error("the spans are not the oracle's")
 		}
-		if e.require(t, map[cluster.GroupID]int{1: 2, 2: 1, 3: 1}); sent > 3*targets != lacks {
-			t.Errorf("with lacks %v, the requests had %d bytes of mentions", lacks, sent)
+		if e.require(t, map[cluster.GroupID]int{1: 2, 2: 1, 3: 1}); sent > 3*targets != (c.lacks && c.recovered) {
+			t.Errorf("with %+v, the requests had %d bytes of mentions", c, sent)
 		}
 	}
 }

@@ -18,10 +18,11 @@ import (
 // round trip to the group that it concerns. When all have come to the end with nothing to add, the taint is known, and they close.
 //
 // A group that has lost the search, or the child of one that was split, searches its own share and reads the log, while the others go on.
-// But on a cold node that may take longer than it takes for the next leader to change, and the log would then be long in ending. So after the first
-// loss, and once all shares are known, a new leader only stands in: it hears what its group has missed, and searches its own share once the log is finished.
+// Of the entries that its group has heard before, it is told only the mentions that had readers there.
+// But on a cold node that may take longer than it takes for the next leader to change, and the log would then be long in ending. So once all
+// shares are known, a new leader only stands in: it hears what its group has missed, and searches its own share once the log is finished.
 //
-// Invariant: no group closes unless it, and some leader of every other, has heard all the log, and those have between them named exactly
+// Invariant: no group closes unless it, and some leader of every other, has heard all of the log that bears on it, and those have between them named exactly
 // the log. The result is therefore that of a search in which nothing was lost.
 type party struct {
 	driver *Driver
@@ -67,7 +68,10 @@ const (
 func (d *Driver) newParty(r store.Range, allowance int64) *party {
 	p := &party{
 		driver: d, groups: d.groups, Range: r, members: map[cluster.GroupID]*member{},
-		log:     news{room: d.Memory.SearchBytes, byGroup: map[cluster.GroupID][][]byte{}, scans: newHearing(d.FewScans), hashCut: d.cutOfHashes()},
+		log: news{
+			room: d.Memory.SearchBytes, byGroup: map[cluster.GroupID][][]byte{}, reliedBy: map[cluster.GroupID][][]byte{},
+			scans: newHearing(d.FewScans), hashCut: d.cutOfHashes(),
+		},
 		account: account{allowance: allowance, repeats: d.least > r.After}, story: newStory(),
 	}
 	for _, g := range p.groups.IDs {
@@ -191,7 +195,10 @@ func (p *party) plan(mustSave func() bool) error {
 		switch m := p.members[g]; {
 		case m.reply == nil || p.calling[g] || m.do() == pb.StepRequest_CLOSE:
 		case m.do() == pb.StepRequest_OPEN:
-			p.push(m, p.searching(m.standsIn))
+			p.pushSearch(g, m)
+		case m.digest != nil:
+			p.push(m, &pb.StepRequest{Do: pb.StepRequest_ROUND, Allowance: p.share(), News: []*pb.News{m.digest}})
+			m.digest = nil
 		case m.heard < len(p.log.entries) || m.more && !p.flooded():
 			p.pushRound(m)
 		}
@@ -336,11 +343,10 @@ func (p *party) hear(answers []answer) error {
 func (p *party) take(g cluster.GroupID, m *member, reply *pb.StepResponse) error {
 	encoded := reply.GetTainted()
 	named, err := tallyOf(encoded, p.log.pace)
-	if err := errors.Join(err, p.log.relied.addEncoded(reply.GetRelied(), p.log.pace),
-		p.log.scans.hear(reply, p.log.pace)); err != nil {
+	if err := errors.Join(err, p.log.rely(g, reply.GetRelied()), p.log.scans.hear(reply, p.log.pace)); err != nil {
 		return err
 	}
-	m.reply = &pb.StepResponse{Checkpoint: reply.GetCheckpoint(), Through: reply.GetThrough()}
+	m.reply = &pb.StepResponse{Checkpoint: reply.GetCheckpoint(), Through: reply.GetThrough(), Gaps: reply.GetGaps()}
 	m.working, m.more = false, named.count >= int64(m.req.GetMaxTainted()) || reply.GetMore()
 	if reply.GetLacks() {
 		if m.heard = m.from; m.req.GetWaitMicros() == 0 {
@@ -363,7 +369,7 @@ func (p *party) take(g cluster.GroupID, m *member, reply *pb.StepResponse) error
 	if !m.rests() || m.heard < m.horizon {
 		return nil
 	}
-	if m.past = cmp.Or(m.past, &past{named: m.named}); !p.closing {
+	if m.past = cmp.Or(m.past, &past{named: m.named, gaps: reply.GetGaps()}); !p.closing {
 		m.attempts = 0
 	}
 	if m.past.heard = m.heard; m.named.count > m.past.named.count {

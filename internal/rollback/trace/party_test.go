@@ -220,7 +220,7 @@ func TestAGroupThatFindsOtherTaintDoesNotRejoin(t *testing.T) {
 			changed := false
 			w, e := searchedChain(f, false, func(g *group, req *pb.StepRequest) {
 				if w := g.world; !changed && (req.GetDo() == pb.StepRequest_CLOSE || !c.closing && w.calls == 80) {
-					changed = true
+					changed, w.gaps = true, 1
 					set(w, !c.foundAtFirst)
 					for _, g := range w.groups {
 						if c.closing || g == w.groupOf(key) {

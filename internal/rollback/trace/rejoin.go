@@ -61,7 +61,7 @@ func (p *party) rejoin(groups []cluster.GroupID) error {
 		return nil
 	}
 	// A group judges scans by all of its taint. And while any has yet to search its share, the log is far from its end.
-	mayStandIn := p.rejoined > 0 && !p.closing && p.log.scans.isEmpty() && p.groups.Format.Has(format.StandIns) && len(p.shares) >= len(p.members)
+	mayStandIn := !p.closing && p.log.scans.isEmpty() && p.groups.Format.Has(format.StandIns) && len(p.shares) >= len(p.members)
 	var standIns, others []cluster.GroupID
 	for _, g := range groups {
 		if last := p.members[g]; mayStandIn && last != nil && last.past != nil {
@@ -85,11 +85,23 @@ func (p *party) begin(groups []cluster.GroupID, standsIn bool) error {
 		if p.log.room < 0 || m.attempts > maxAttempts {
 			return ErrLost
 		}
-		if standsIn {
-			m.heard = m.past.heard
-		}
 		p.members[g] = m
 		p.push(m, p.driver.opening(false))
 	}
 	return nil
+}
+
+// pushSearch is for a new leader that has opened. It is spared the entries that its group has heard, unless a recovery
+// has changed history since. Then it hears them all, so that the search ends if it finds other taint.
+func (p *party) pushSearch(g cluster.GroupID, m *member) {
+	switch {
+	case m.past == nil || m.past.gaps != m.reply.GetGaps():
+		m.standsIn = false
+	case !m.standsIn && p.log.hashCut > 0 && p.log.room >= 0 && p.log.scans.isEmpty() && p.groups.Format.Has(format.HeldNews):
+		m.digest = p.log.digestFor(g, p.room())
+	}
+	if m.standsIn || m.digest != nil {
+		m.heard = m.past.heard
+	}
+	p.push(m, p.searching(m.standsIn))
 }

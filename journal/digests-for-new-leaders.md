@@ -1,0 +1,33 @@
+# What a search tells a new leader
+
+## The problem
+
+[In the model](search-without-barriers.md#the-model), a node lost every 5 s made the traces take up to 18.9 s, against 7.1 calm, and cold handovers 36. The aim is twice the calm time.
+A new leader searched its own share and then heard the whole log: 4.7 million mentions, of which about 4,000 had a reader in its group. The driver's log showed two more things.
+The first new leader held the log open for its whole share, as it did not stand in. So every other group stayed exposed to the next loss.
+
+## The choices
+
+| Option | Verdict |
+| --- | --- |
+| **A digest** | Groups already report the reads that they matched by short hashes. The driver keeps those by group, and a new leader hears them in place of the entries that its group has heard. No new request |
+| **Standing in from the first loss on** | The other groups close and save while the new leader searches its share |
+| A share in slices, between hops | Not built. It would begin a cold share about a second sooner |
+| The old leader goes on after a handover, as any replica can search | Not built. Only that would bring cold handovers under twice, since one cold share alone takes longer than a calm undo. Its rows would have to travel to the leader, and planned handovers already wait for a search |
+
+A digest cannot show that a group's history has other readers than before, which a recovery can bring about. An existing test found that. So replies now count the gaps that a group knows of, and after a new one its leader hears everything.
+A search with scans, the children of a split, and a leader whose group had heard nothing get no digest.
+
+## What each gains
+
+The model on 72 nodes, with its fixed luck, in seconds. Its constants are unchanged. Calm is 7.1 throughout.
+
+| | Before | With digests | And standing in at once |
+| --- | --- | --- | --- |
+| A leader lost every 5 s | 9.9 | 7.7 | 7.6 |
+| A node lost every 5 s, from 5 s on | 13.5 | 9.0 | 9.0 |
+| The same, the worst of 20 first moments | 18.1 or more | Under 14.2 | 14.1 |
+| Cold handovers every 5.5 s | 36.1 | 32.3 | **17.7** |
+| A zone lost at 3 s, to cold leaders | 27.3 | 27.3 | **27.3** |
+
+The zone is lost before its groups have heard much, so there is nothing to digest.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -125,17 +126,55 @@ func (c *Client) ConflictsPage(ctx context.Context, q *recantpb.ListConflictsReq
 
 // Conflicts yields a rollback's conflicts as of one moment, in key order. q.Limit is the page size.
 func (c *Client) Conflicts(ctx context.Context, q *recantpb.ListConflictsRequest) iter.Seq2[*recantpb.Conflict, error] {
-	return paged(q.Cursor, q.Limit, func(cursor string, limit uint32) ([]*recantpb.Conflict, string, error) {
+	return func(yield func(*recantpb.Conflict, error) bool) {
+		for page, err := range c.ConflictPages(ctx, q) {
+			if err != nil {
+				yield(nil, err)
+			}
+			for _, conflict := range page.GetConflicts() {
+				if !yield(conflict, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ConflictPages is Conflicts, a page at a time. From the second on, the next is fetched while the caller reads one, unless they have values.
+func (c *Client) ConflictPages(ctx context.Context, q *recantpb.ListConflictsRequest) iter.Seq2[*recantpb.ListConflictsResponse, error] {
+	return func(yield func(*recantpb.ListConflictsResponse, error) bool) {
 		if err := checkLists(q); err != nil {
-			return nil, "", err
+			yield(nil, err)
+			return
 		}
-		req := proto.CloneOf(q)
-		if req.Cursor, req.Limit = cursor, limit; q.Limit == 0 && cursor != q.Cursor && !q.Values { // the first rows come soon, and the rest quickly
-			req.Limit = recantpb.MaxPageRows
+		var ahead sync.WaitGroup
+		defer ahead.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		fetching := func(cursor string, limit uint32) func() (*recantpb.ListConflictsResponse, error) {
+			req := proto.CloneOf(q)
+			req.Cursor, req.Limit = cursor, cmp.Or(q.Limit, limit)
+			return sync.OnceValues(func() (*recantpb.ListConflictsResponse, error) { return c.ConflictsPage(ctx, req) })
 		}
-		page, err := c.ConflictsPage(ctx, req)
-		return page.GetConflicts(), page.GetCursor(), err
-	})
+		for fetch, first := fetching(q.Cursor, iteratorPageRows), true; ; first = false {
+			page, err := fetch()
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			more, limit := page.Cursor != "", uint32(recantpb.MaxPageRows) // the first rows come soon, and the rest quickly
+			if q.Values {
+				limit = iteratorPageRows
+			}
+			next := fetching(page.Cursor, limit)
+			if fetch = next; more && !first && !q.Values {
+				ahead.Go(func() { _, _ = next() })
+			}
+			if !yield(page, nil) || !more {
+				return
+			}
+		}
+	}
 }
 
 // Conflict returns one conflict with a page of its flagged changes.

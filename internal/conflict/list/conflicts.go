@@ -1,8 +1,10 @@
 package list
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -97,9 +99,24 @@ func (x *indexes) Fetch(ctx context.Context, wants map[cluster.GroupID]fanout.Wa
 	return stretches, err
 }
 
-func (*indexes) Decode(row []byte) (*recantpb.Conflict, error) {
-	c := &recantpb.Conflict{}
-	return c, strict.Unmarshal(row, c)
+// Decode lays the rows side by side. Among a busy node's other objects, each would miss the processor's cache several times.
+func (*indexes) Decode(encoded [][]byte, rows []*recantpb.Conflict) error {
+	type entry struct {
+		conflict recantpb.Conflict
+		because  recantpb.Ref
+	}
+	entries, shape, itemsLeft := make([]entry, len(encoded)), new(recantpb.Conflict).ProtoReflect().Descriptor(), math.MaxInt
+	for i, row := range encoded {
+		c := &entries[i].conflict
+		rows[i], c.Because = c, &entries[i].because
+		if err := cmp.Or(strict.Inspect(row, shape, &itemsLeft), c.UnmarshalVT(row)); err != nil {
+			return err
+		}
+		if c.Because.Version == 0 {
+			c.Because = nil
+		}
+	}
+	return nil
 }
 
 func (s *Lists) handleQuery(ctx context.Context, r *replica.Replica, req *pb.QueryRequest) (*pb.QueryResponse, error) {

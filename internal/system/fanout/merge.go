@@ -28,7 +28,8 @@ type Source[Row any] interface {
 	Groups() []cluster.GroupID
 	// Fetch may outlast the call that it was made for. It fails with route.ErrDivided if a group has been split.
 	Fetch(ctx context.Context, wants map[cluster.GroupID]Want) (map[cluster.GroupID]Stretch, error)
-	Decode(row []byte) (Row, error)
+	// Decode fills in as many rows as it is given.
+	Decode(encoded [][]byte, rows []Row) error
 }
 
 // Want asks a group for up to Limit rows from a key on.
@@ -156,10 +157,8 @@ func (m *Merge[Row]) decode() error {
 	for first := 0; first < len(rows); first += rowsEach {
 		work.Go(func() (err error) {
 			defer contain.Panic(&err)
-			for i := first; i < min(first+rowsEach, len(rows)) && err == nil; i++ {
-				rows[i], err = m.source.Decode(m.merged[i])
-			}
-			return err
+			end := min(first+rowsEach, len(rows))
+			return m.source.Decode(m.merged[first:end], rows[first:end])
 		})
 	}
 	if err := work.Wait(); err != nil {

@@ -96,9 +96,14 @@ func (l *madeUpList) Fetch(ctx context.Context, wants map[cluster.GroupID]Want) 
 	return stretches, nil
 }
 
-func (*madeUpList) Decode(row []byte) (*recantpb.Conflict, error) {
-	c := &recantpb.Conflict{}
-	return c, c.UnmarshalVT(row)
+func (*madeUpList) Decode(encoded [][]byte, rows []*recantpb.Conflict) error {
+	for i, row := range encoded {
+		rows[i] = &recantpb.Conflict{}
+		if err := rows[i].UnmarshalVT(row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // whole is the list as a Fetch.

@@ -170,18 +170,16 @@ func (d *drill) listConflicts(ctx context.Context, u *undo) error {
 }
 
 func (d *drill) readConflicts(ctx context.Context, id string, byPart []check.ConflictList) error {
-	request, lastPart := &recantpb.ListConflictsRequest{Id: id, Limit: recantpb.MaxPageRows}, 0
-	for more := true; more; more = request.Cursor != "" {
-		page, err := d.cluster.operator.ConflictsPage(ctx, request)
+	lastPart := 0
+	for page, err := range d.cluster.operator.ConflictPages(ctx, &recantpb.ListConflictsRequest{Id: id, Limit: recantpb.MaxPageRows}) {
 		if err != nil {
 			return fmt.Errorf("listing the conflicts of rollback %s: %w", id, err)
 		}
-		if request.Cursor == "" {
+		if byPart[0].AsOf == 0 {
 			for part := range byPart {
 				byPart[part].AsOf = check.Version(page.AsOf)
 			}
 		}
-		request.Cursor = page.Cursor
 		for _, c := range page.Conflicts {
 			part, k, err := d.names.locate(c.Key)
 			if err != nil {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class RecordsTest extends OnCluster {
@@ -101,6 +102,24 @@ final class RecordsTest extends OnCluster {
     assertEquals(versions, fed);
     assertEquals(versions, CLIENT.audit(filter.run("r")).stream().map(Change::version).toList());
     assertEquals(before, CLIENT.feed(filter, null).poll().changes().get(0).version());
+  }
+
+  @Test
+  void aFeedsPartsAddUpToIt() {
+    List<String> keys = IntStream.range(10, 70).mapToObj(n -> prefix + n).toList();
+    CLIENT.editEach(keys, item -> item.put(1));
+    List<Feed> parts = Stream.of(1, 2).map(part -> CLIENT.feed(Filter.all().prefix(prefix).part(part, 2), null)).toList();
+    List<String> fed = new ArrayList<>();
+    while (fed.size() < keys.size()) {
+      parts.forEach(part -> part.poll().changes().forEach(change -> fed.add(change.key())));
+    }
+    assertEquals(keys, fed.stream().sorted().toList());
+  }
+
+  @Test
+  void aFailureNamesItsRequest() {
+    RecantException e = fails(Code.NOT_FOUND, () -> CLIENT.write(Write.delete(key).regardless()));
+    assertTrue(e.requestId() != null && e.getMessage().contains(e.requestId()));
   }
 
   @Test

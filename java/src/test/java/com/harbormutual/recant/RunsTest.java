@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,16 @@ final class RunsTest extends OnCluster {
       throw new IllegalStateException();
     }));
     assertEquals(Map.of(key, CLIENT.get(key).version()), e.saves());
+  }
+
+  @Test
+  void anIntentIsRecordedAndAnEditWithOneSavesOnce() {
+    Recant paying = CLIENT.withIntent("pay", Map.of("amount", new BigDecimal("0.10")));
+    fails(Code.PARTLY_APPLIED, () -> paying.edit(edit -> List.of(key, other).forEach(name -> edit.put(name, 1))));
+    paying.transact(tx -> tx.put(other, 2));
+    for (String name : List.of(key, other)) {
+      assertEquals("{\"name\":\"pay\",\"args\":{\"amount\":0.10}}", last(name).json().path("intent").toString());
+    }
   }
 
   @Test

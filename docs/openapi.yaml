@@ -660,6 +660,19 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/BackupHistory"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/backups/image:
+    parameters: [{$ref: "#/components/parameters/after"}]
+    post:
+      operationId: readBackupImage
+      tags: [backups]
+      summary: Read a page of a group's image
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReadBackupImage"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupImage"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/backups/finish:
     parameters: [{$ref: "#/components/parameters/after"}]
     post:
@@ -2022,6 +2035,21 @@ components:
       properties:
         data: {type: string, contentEncoding: base64}
         reached: {$ref: "#/components/schemas/Version"}
+    ReadBackupImage:
+      type: object
+      properties:
+        group: {type: integer, format: int64}
+        after: {$ref: "#/components/schemas/Signed"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    BackupImage:
+      type: object
+      required: [data]
+      properties:
+        data: {type: string, contentEncoding: base64}
+        ends: {type: integer, description: "The object is whole: 1 is a bundle, 2 a part of the copy, and 3 some kits."}
+        bundle: {type: string, contentEncoding: base64}
+        signed: {$ref: "#/components/schemas/Signed"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
     Reason:
       type: object
       properties:
@@ -2120,6 +2148,7 @@ components:
         clock_doubt_ms: {type: number, description: "How far its time may be from the agreed time. Over 10, writes with no causal token may sort out of order."}
         waiting_for_time: {type: string, description: "Why it serves nothing yet, while it does not know the time."}
         archived_bytes: {type: integer, format: int64, description: "The archived history of the shards that it leads."}
+        uncopied_bytes: {type: integer, format: int64, description: "History of the shards that it leads that is still to be copied from the backup that the cluster was restored from."}
         archive_problem: {type: string, description: "What is wrong with the archive, or with this node's work on it."}
         epoch: {type: integer, format: int64, description: How many recoveries its data has been through.}
         frozen: {type: boolean, description: It has stopped for a recovery that has yet to be committed.}

@@ -156,6 +156,10 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "The standby is down or over 10 s behind, so the loss of the region would lose more than that."}
+      - alert: RecantDependsOnBackup
+        expr: sum by (job) (max_over_time(recant_archive_uncopied_bytes[5m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Some history is only in the backup that the cluster was restored from. Keep that place, and see that the cluster has an archive."}
       - alert: RecantArchiveBehind
         expr: recant_archive_overdue_seconds > 3600 and delta(recant_archive_overdue_seconds[30m]) > 0
         for: 30m

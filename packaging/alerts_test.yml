@@ -331,6 +331,17 @@ tests:
             exp_annotations: {summary: "History on n1 is over an hour late for the archive, and falling further behind."}
   - interval: 1m
     input_series:
+      - {series: 'recant_archive_uncopied_bytes{job="copying",instance="n1"}', values: '9e9-1e8x30'}
+      - {series: 'recant_archive_uncopied_bytes{job="copying",instance="n2"}', values: '0x30'}
+      - {series: 'recant_archive_uncopied_bytes{job="done",instance="n1"}', values: '9e9x10 0x20'}
+    alert_rule_test:
+      - alertname: RecantDependsOnBackup
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: copying, severity: ticket}
+            exp_annotations: {summary: "Some history is only in the backup that the cluster was restored from. Keep that place, and see that the cluster has an archive."}
+  - interval: 1m
+    input_series:
       - {series: 'recant_guard_breaches_total{instance="n1", guard="ratio", mode="suspend"}', values: '0x20 1x5'}
       - {series: 'recant_guard_breaches_total{instance="n1", guard="old", mode="warn"}', values: '7x25'}
     alert_rule_test:

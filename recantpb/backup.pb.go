@@ -349,6 +349,149 @@ func (x *BackupHistory) GetReached() uint64 {
 	return 0
 }
 
+type ReadBackupImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To begin: the group, as for its history, and perhaps a `signed` of its own or an ancestor's. The bundles that this covers are left out.
+	Group uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// To go on, in place of both.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBackupImageRequest) Reset() {
+	*x = ReadBackupImageRequest{}
+	mi := &file_recantpb_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBackupImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBackupImageRequest) ProtoMessage() {}
+
+func (x *ReadBackupImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBackupImageRequest.ProtoReflect.Descriptor instead.
+func (*ReadBackupImageRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadBackupImageRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReadBackupImageRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ReadBackupImageRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type BackupImage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next bytes of an object. A page may have none.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Unless it is zero, the object is whole: 1 is a bundle, 2 a part of the copy, and 3 some kits.
+	Ends uint32 `protobuf:"varint,2,opt,name=ends,proto3" json:"ends,omitempty"`
+	// With the end of a bundle, its description.
+	Bundle []byte `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// With the end of a bundle and with the last page, the cluster's signed hashes of all so far.
+	Signed []byte `protobuf:"bytes,4,opt,name=signed,proto3" json:"signed,omitempty"`
+	// Empty after the last page.
+	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupImage) Reset() {
+	*x = BackupImage{}
+	mi := &file_recantpb_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupImage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupImage) ProtoMessage() {}
+
+func (x *BackupImage) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupImage.ProtoReflect.Descriptor instead.
+func (*BackupImage) Descriptor() ([]byte, []int) {
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BackupImage) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupImage) GetEnds() uint32 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
+func (x *BackupImage) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *BackupImage) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *BackupImage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type FinishBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cut           uint64                 `protobuf:"fixed64,1,opt,name=cut,proto3" json:"cut,omitempty"`
@@ -358,7 +501,7 @@ type FinishBackupRequest struct {
 
 func (x *FinishBackupRequest) Reset() {
 	*x = FinishBackupRequest{}
-	mi := &file_recantpb_backup_proto_msgTypes[6]
+	mi := &file_recantpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +513,7 @@ func (x *FinishBackupRequest) String() string {
 func (*FinishBackupRequest) ProtoMessage() {}
 
 func (x *FinishBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_backup_proto_msgTypes[6]
+	mi := &file_recantpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +526,7 @@ func (x *FinishBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishBackupRequest.ProtoReflect.Descriptor instead.
 func (*FinishBackupRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinishBackupRequest) GetCut() uint64 {
@@ -403,7 +546,7 @@ type FinishedBackup struct {
 
 func (x *FinishedBackup) Reset() {
 	*x = FinishedBackup{}
-	mi := &file_recantpb_backup_proto_msgTypes[7]
+	mi := &file_recantpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +558,7 @@ func (x *FinishedBackup) String() string {
 func (*FinishedBackup) ProtoMessage() {}
 
 func (x *FinishedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_backup_proto_msgTypes[7]
+	mi := &file_recantpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +571,7 @@ func (x *FinishedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedBackup.ProtoReflect.Descriptor instead.
 func (*FinishedBackup) Descriptor() ([]byte, []int) {
-	return file_recantpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FinishedBackup) GetNewest() uint64 {
@@ -448,7 +591,7 @@ type SetReadOnlyRequest struct {
 
 func (x *SetReadOnlyRequest) Reset() {
 	*x = SetReadOnlyRequest{}
-	mi := &file_recantpb_backup_proto_msgTypes[8]
+	mi := &file_recantpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +603,7 @@ func (x *SetReadOnlyRequest) String() string {
 func (*SetReadOnlyRequest) ProtoMessage() {}
 
 func (x *SetReadOnlyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_backup_proto_msgTypes[8]
+	mi := &file_recantpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +616,7 @@ func (x *SetReadOnlyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReadOnlyRequest.ProtoReflect.Descriptor instead.
 func (*SetReadOnlyRequest) Descriptor() ([]byte, []int) {
-	return file_recantpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetReadOnlyRequest) GetReadOnly() bool {
@@ -501,7 +644,7 @@ type ReadOnlyState struct {
 
 func (x *ReadOnlyState) Reset() {
 	*x = ReadOnlyState{}
-	mi := &file_recantpb_backup_proto_msgTypes[9]
+	mi := &file_recantpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +656,7 @@ func (x *ReadOnlyState) String() string {
 func (*ReadOnlyState) ProtoMessage() {}
 
 func (x *ReadOnlyState) ProtoReflect() protoreflect.Message {
-	mi := &file_recantpb_backup_proto_msgTypes[9]
+	mi := &file_recantpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +669,7 @@ func (x *ReadOnlyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyState.ProtoReflect.Descriptor instead.
 func (*ReadOnlyState) Descriptor() ([]byte, []int) {
-	return file_recantpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_recantpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadOnlyState) GetReadOnly() bool {
@@ -570,7 +713,17 @@ const file_recantpb_backup_proto_rawDesc = "" +
 	"\x05up_to\x18\x03 \x01(\x06R\x04upTo\"=\n" +
 	"\rBackupHistory\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\areached\x18\x02 \x01(\x06R\areached\"'\n" +
+	"\areached\x18\x02 \x01(\x06R\areached\"\\\n" +
+	"\x16ReadBackupImageRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"}\n" +
+	"\vBackupImage\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04ends\x18\x02 \x01(\rR\x04ends\x12\x16\n" +
+	"\x06bundle\x18\x03 \x01(\fR\x06bundle\x12\x16\n" +
+	"\x06signed\x18\x04 \x01(\fR\x06signed\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"'\n" +
 	"\x13FinishBackupRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\"(\n" +
 	"\x0eFinishedBackup\x12\x16\n" +
@@ -580,11 +733,12 @@ const file_recantpb_backup_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\rReadOnlyState\x12\x1b\n" +
 	"\tread_only\x18\x01 \x01(\bR\breadOnly\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion2\xff\x02\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion2\xcd\x03\n" +
 	"\aBackups\x12B\n" +
 	"\vBeginBackup\x12\x1d.recant.v1.BeginBackupRequest\x1a\x14.recant.v1.BackupCut\x12I\n" +
 	"\x0eReadBackupRows\x12 .recant.v1.ReadBackupRowsRequest\x1a\x15.recant.v1.BackupRows\x12R\n" +
-	"\x11ReadBackupHistory\x12#.recant.v1.ReadBackupHistoryRequest\x1a\x18.recant.v1.BackupHistory\x12I\n" +
+	"\x11ReadBackupHistory\x12#.recant.v1.ReadBackupHistoryRequest\x1a\x18.recant.v1.BackupHistory\x12L\n" +
+	"\x0fReadBackupImage\x12!.recant.v1.ReadBackupImageRequest\x1a\x16.recant.v1.BackupImage\x12I\n" +
 	"\fFinishBackup\x12\x1e.recant.v1.FinishBackupRequest\x1a\x19.recant.v1.FinishedBackup\x12F\n" +
 	"\vSetReadOnly\x12\x1d.recant.v1.SetReadOnlyRequest\x1a\x18.recant.v1.ReadOnlyStateBU\n" +
 	"\x1acom.harbormutual.recant.v1B\vBackupProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
@@ -601,7 +755,7 @@ func file_recantpb_backup_proto_rawDescGZIP() []byte {
 	return file_recantpb_backup_proto_rawDescData
 }
 
-var file_recantpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_recantpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_recantpb_backup_proto_goTypes = []any{
 	(*BeginBackupRequest)(nil),       // 0: recant.v1.BeginBackupRequest
 	(*BackupCut)(nil),                // 1: recant.v1.BackupCut
@@ -609,27 +763,31 @@ var file_recantpb_backup_proto_goTypes = []any{
 	(*BackupRows)(nil),               // 3: recant.v1.BackupRows
 	(*ReadBackupHistoryRequest)(nil), // 4: recant.v1.ReadBackupHistoryRequest
 	(*BackupHistory)(nil),            // 5: recant.v1.BackupHistory
-	(*FinishBackupRequest)(nil),      // 6: recant.v1.FinishBackupRequest
-	(*FinishedBackup)(nil),           // 7: recant.v1.FinishedBackup
-	(*SetReadOnlyRequest)(nil),       // 8: recant.v1.SetReadOnlyRequest
-	(*ReadOnlyState)(nil),            // 9: recant.v1.ReadOnlyState
+	(*ReadBackupImageRequest)(nil),   // 6: recant.v1.ReadBackupImageRequest
+	(*BackupImage)(nil),              // 7: recant.v1.BackupImage
+	(*FinishBackupRequest)(nil),      // 8: recant.v1.FinishBackupRequest
+	(*FinishedBackup)(nil),           // 9: recant.v1.FinishedBackup
+	(*SetReadOnlyRequest)(nil),       // 10: recant.v1.SetReadOnlyRequest
+	(*ReadOnlyState)(nil),            // 11: recant.v1.ReadOnlyState
 }
 var file_recantpb_backup_proto_depIdxs = []int32{
-	0, // 0: recant.v1.Backups.BeginBackup:input_type -> recant.v1.BeginBackupRequest
-	2, // 1: recant.v1.Backups.ReadBackupRows:input_type -> recant.v1.ReadBackupRowsRequest
-	4, // 2: recant.v1.Backups.ReadBackupHistory:input_type -> recant.v1.ReadBackupHistoryRequest
-	6, // 3: recant.v1.Backups.FinishBackup:input_type -> recant.v1.FinishBackupRequest
-	8, // 4: recant.v1.Backups.SetReadOnly:input_type -> recant.v1.SetReadOnlyRequest
-	1, // 5: recant.v1.Backups.BeginBackup:output_type -> recant.v1.BackupCut
-	3, // 6: recant.v1.Backups.ReadBackupRows:output_type -> recant.v1.BackupRows
-	5, // 7: recant.v1.Backups.ReadBackupHistory:output_type -> recant.v1.BackupHistory
-	7, // 8: recant.v1.Backups.FinishBackup:output_type -> recant.v1.FinishedBackup
-	9, // 9: recant.v1.Backups.SetReadOnly:output_type -> recant.v1.ReadOnlyState
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: recant.v1.Backups.BeginBackup:input_type -> recant.v1.BeginBackupRequest
+	2,  // 1: recant.v1.Backups.ReadBackupRows:input_type -> recant.v1.ReadBackupRowsRequest
+	4,  // 2: recant.v1.Backups.ReadBackupHistory:input_type -> recant.v1.ReadBackupHistoryRequest
+	6,  // 3: recant.v1.Backups.ReadBackupImage:input_type -> recant.v1.ReadBackupImageRequest
+	8,  // 4: recant.v1.Backups.FinishBackup:input_type -> recant.v1.FinishBackupRequest
+	10, // 5: recant.v1.Backups.SetReadOnly:input_type -> recant.v1.SetReadOnlyRequest
+	1,  // 6: recant.v1.Backups.BeginBackup:output_type -> recant.v1.BackupCut
+	3,  // 7: recant.v1.Backups.ReadBackupRows:output_type -> recant.v1.BackupRows
+	5,  // 8: recant.v1.Backups.ReadBackupHistory:output_type -> recant.v1.BackupHistory
+	7,  // 9: recant.v1.Backups.ReadBackupImage:output_type -> recant.v1.BackupImage
+	9,  // 10: recant.v1.Backups.FinishBackup:output_type -> recant.v1.FinishedBackup
+	11, // 11: recant.v1.Backups.SetReadOnly:output_type -> recant.v1.ReadOnlyState
+	6,  // [6:12] is the sub-list for method output_type
+	0,  // [0:6] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_backup_proto_init() }
@@ -643,7 +801,7 @@ func file_recantpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_backup_proto_rawDesc), len(file_recantpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

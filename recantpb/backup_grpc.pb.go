@@ -22,6 +22,7 @@ const (
 	Backups_BeginBackup_FullMethodName       = "/recant.v1.Backups/BeginBackup"
 	Backups_ReadBackupRows_FullMethodName    = "/recant.v1.Backups/ReadBackupRows"
 	Backups_ReadBackupHistory_FullMethodName = "/recant.v1.Backups/ReadBackupHistory"
+	Backups_ReadBackupImage_FullMethodName   = "/recant.v1.Backups/ReadBackupImage"
 	Backups_FinishBackup_FullMethodName      = "/recant.v1.Backups/FinishBackup"
 	Backups_SetReadOnly_FullMethodName       = "/recant.v1.Backups/SetReadOnly"
 )
@@ -31,7 +32,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Backups hands out the whole cluster as it was at one cut. Every node serves it beside Recant, with
-// the same metadata and errors. The caller does the storing, so nodes never learn where.
+// the same metadata and errors. The caller does the storing, so these calls name no place.
 type BackupsClient interface {
 	// BeginBackup fixes a cut that covers every write acknowledged before the call.
 	BeginBackup(ctx context.Context, in *BeginBackupRequest, opts ...grpc.CallOption) (*BackupCut, error)
@@ -39,6 +40,8 @@ type BackupsClient interface {
 	ReadBackupRows(ctx context.Context, in *ReadBackupRowsRequest, opts ...grpc.CallOption) (*BackupRows, error)
 	// ReadBackupHistory reads a group's history, at any later time.
 	ReadBackupHistory(ctx context.Context, in *ReadBackupHistoryRequest, opts ...grpc.CallOption) (*BackupHistory, error)
+	// ReadBackupImage reads a group's image: its old history as bundles, and its live state.
+	ReadBackupImage(ctx context.Context, in *ReadBackupImageRequest, opts ...grpc.CallOption) (*BackupImage, error)
 	// FinishBackup says that a backup is stored whole. It only sets the time that alerts go by.
 	FinishBackup(ctx context.Context, in *FinishBackupRequest, opts ...grpc.CallOption) (*FinishedBackup, error)
 	// SetReadOnly makes the cluster refuse every change as unavailable, so that a backup can be final, or lifts that.
@@ -83,6 +86,16 @@ func (c *backupsClient) ReadBackupHistory(ctx context.Context, in *ReadBackupHis
 	return out, nil
 }
 
+func (c *backupsClient) ReadBackupImage(ctx context.Context, in *ReadBackupImageRequest, opts ...grpc.CallOption) (*BackupImage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupImage)
+	err := c.cc.Invoke(ctx, Backups_ReadBackupImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupsClient) FinishBackup(ctx context.Context, in *FinishBackupRequest, opts ...grpc.CallOption) (*FinishedBackup, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinishedBackup)
@@ -108,7 +121,7 @@ func (c *backupsClient) SetReadOnly(ctx context.Context, in *SetReadOnlyRequest,
 // for forward compatibility.
 //
 // Backups hands out the whole cluster as it was at one cut. Every node serves it beside Recant, with
-// the same metadata and errors. The caller does the storing, so nodes never learn where.
+// the same metadata and errors. The caller does the storing, so these calls name no place.
 type BackupsServer interface {
 	// BeginBackup fixes a cut that covers every write acknowledged before the call.
 	BeginBackup(context.Context, *BeginBackupRequest) (*BackupCut, error)
@@ -116,6 +129,8 @@ type BackupsServer interface {
 	ReadBackupRows(context.Context, *ReadBackupRowsRequest) (*BackupRows, error)
 	// ReadBackupHistory reads a group's history, at any later time.
 	ReadBackupHistory(context.Context, *ReadBackupHistoryRequest) (*BackupHistory, error)
+	// ReadBackupImage reads a group's image: its old history as bundles, and its live state.
+	ReadBackupImage(context.Context, *ReadBackupImageRequest) (*BackupImage, error)
 	// FinishBackup says that a backup is stored whole. It only sets the time that alerts go by.
 	FinishBackup(context.Context, *FinishBackupRequest) (*FinishedBackup, error)
 	// SetReadOnly makes the cluster refuse every change as unavailable, so that a backup can be final, or lifts that.
@@ -138,6 +153,9 @@ func (UnimplementedBackupsServer) ReadBackupRows(context.Context, *ReadBackupRow
 }
 func (UnimplementedBackupsServer) ReadBackupHistory(context.Context, *ReadBackupHistoryRequest) (*BackupHistory, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadBackupHistory not implemented")
+}
+func (UnimplementedBackupsServer) ReadBackupImage(context.Context, *ReadBackupImageRequest) (*BackupImage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadBackupImage not implemented")
 }
 func (UnimplementedBackupsServer) FinishBackup(context.Context, *FinishBackupRequest) (*FinishedBackup, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishBackup not implemented")
@@ -220,6 +238,24 @@ func _Backups_ReadBackupHistory_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_ReadBackupImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadBackupImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).ReadBackupImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_ReadBackupImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).ReadBackupImage(ctx, req.(*ReadBackupImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backups_FinishBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinishBackupRequest)
 	if err := dec(in); err != nil {
@@ -274,6 +310,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadBackupHistory",
 			Handler:    _Backups_ReadBackupHistory_Handler,
+		},
+		{
+			MethodName: "ReadBackupImage",
+			Handler:    _Backups_ReadBackupImage_Handler,
 		},
 		{
 			MethodName: "FinishBackup",

@@ -7758,6 +7758,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncopiedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncopiedBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Standby {
 		i--
 		if m.Standby {
@@ -12136,6 +12143,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Standby {
 		n += 3
+	}
+	if m.UncopiedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncopiedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32563,6 +32573,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedBytes", wireType)
+			}
+			m.UncopiedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncopiedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

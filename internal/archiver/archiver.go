@@ -30,11 +30,12 @@ const (
 	answerWithin = 2 * time.Second
 )
 
-// Archiver works on all of a node's replicas, one at a time, so it holds at most two segments in memory, and its scrub two more.
+// Archiver works on all of a node's replicas, one at a time, so it holds at most two segments in memory, and its scrub and its copying from a backup each two more.
 type Archiver struct {
 	host     *replica.Host
 	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
 	listed   *route.Method[*archiverpb.BundleKeys, *archiverpb.BundleNames]
+	marked   *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
 	// Only the goroutine that moves history uses this.
 	decisions *decisions
 
@@ -55,11 +56,13 @@ type progress struct {
 	mended hlc.Timestamp
 	// Only the scrub uses this.
 	rechecked time.Time
+	// Only the copying of a restored history uses this.
+	copying *store.Archiving
 
 	// These need Archiver.mu.
-	readBack              store.SegmentCounts
-	marker                string // of the place that it read from
-	moveError, scrubError error
+	readBack                         store.SegmentCounts
+	marker                           string // of the place that it read from
+	moveError, scrubError, copyError error
 }
 
 // New registers its methods with the router.
@@ -67,6 +70,7 @@ func New(rt *route.Router, host *replica.Host) *Archiver {
 	a := &Archiver{host: host, decisions: newDecisions(rt), progress: map[*replica.Replica]*progress{}}
 	a.readBack = route.Register(rt, "archiver.ReadBack", route.AnyReplica, a.serveReadBack)
 	a.listed = route.Register(rt, "archiver.Listed", route.Leader, serveListed)
+	a.marked = route.Register(rt, "archiver.Marked", route.AnyReplica, a.serveMarked)
 	return a
 }
 
@@ -76,6 +80,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	// Among the exports it would starve, and the disk would fill, once auditors asked enough about old history.
 	loops.Go(func() { a.loop(ctx, budget.Copy, a.move, func(p *progress) *error { return &p.moveError }) })
 	loops.Go(func() { a.loop(ctx, budget.Upkeep, a.scrub, func(p *progress) *error { return &p.scrubError }) })
+	loops.Go(func() { a.loop(ctx, budget.Copy, a.copyRestored, func(p *progress) *error { return &p.copyError }) })
 	loops.Wait()
 }
 
@@ -133,7 +138,7 @@ func (a *Archiver) progressOf(r *replica.Replica) *progress {
 				delete(a.progress, other)
 			}
 		}
-		a.progress[r] = &progress{work: r.Store().Archiving()}
+		a.progress[r] = &progress{work: r.Store().Archiving(), copying: r.Store().Archiving()}
 	}
 	return a.progress[r]
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/archive"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -16,6 +17,8 @@ type Report struct {
 	// Bytes and Bad count the bundles of the groups that the node leads, so the nodes' add up to the cluster's.
 	Bytes int64
 	Bad   int
+	// Uncopied is how much of their history is only in the place of the backup that the cluster was restored from.
+	Uncopied int64
 	// Overdue is how long ago the oldest of their history that is not in the archive should have gone there.
 	Overdue time.Duration
 	// Failing says that the last round failed for some replica.
@@ -34,7 +37,7 @@ func (a *Archiver) Report() (report Report) {
 	for _, r := range a.host.Replicas() {
 		p := a.progressOf(r)
 		a.mu.Lock()
-		err := cmp.Or(p.moveError, p.scrubError)
+		err := cmp.Or(p.moveError, p.scrubError, p.copyError)
 		a.mu.Unlock()
 		if err != nil {
 			failure = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
@@ -45,6 +48,8 @@ func (a *Archiver) Report() (report Report) {
 		// Rows that cannot be read are damage, which is reported as such.
 		marks, _ := r.Store().ArchiveMarks()
 		bad, _ := r.Store().BadBundles()
+		uncopied, _ := store.Uncopied(r.Store())
+		report.Uncopied += uncopied
 		if oldest, _ := r.Store().Unarchived(); oldest < now && !settings.Off {
 			report.Overdue = max(report.Overdue, time.Duration(now-oldest)-settings.KeepLocal)
 		}
@@ -67,6 +72,7 @@ func (a *Archiver) Register(metrics prometheus.Registerer, reads *archive.Archiv
 	gauge("archive_bytes", "The size of the archived history of the shards that this node leads.", func(r Report) float64 { return float64(r.Bytes) })
 	gauge("archive_bundles_bad", "Bundles of the shards that this node leads that are missing, altered or unreadable.", func(r Report) float64 { return float64(r.Bad) })
 	gauge("archive_overdue_seconds", "How long the oldest history of the shards that this node leads has been due to be archived.", func(r Report) float64 { return r.Overdue.Seconds() })
+	gauge("archive_uncopied_bytes", "History of the shards that this node leads that is still to be copied from the backup that the cluster was restored from.", func(r Report) float64 { return float64(r.Uncopied) })
 	gauge("archive_failing", "1 while this node cannot move history to the archive, or check it there.", func(r Report) float64 {
 		if r.Failing {
 			return 1

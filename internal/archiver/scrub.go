@@ -78,7 +78,9 @@ func (a *Archiver) checkMarker(ctx context.Context, job archive.Job, r *replica.
 func (a *Archiver) record(ctx context.Context, job archive.Job, r *replica.Replica, found *store.ArchiveFindings) error {
 	meaning := "the archive has lost history, which must be put back from a replica of the bucket or from a backup"
 	// An empty mount point lacks every bundle too. They still count as bad, since an archive that was wiped looks the same.
-	if len(found.Bad) > 0 && r.Store().CheckArchiveMarker(ctx, job) != nil {
+	if a.host.Layout().Archive.Marker == "" {
+		meaning = "the backup that the cluster was restored from lacks some of its history; see that its place is mounted, and run recant backup check"
+	} else if len(found.Bad) > 0 && r.Store().CheckArchiveMarker(ctx, job) != nil {
 		meaning = "a bundle is missing or altered, and the archive's marker cannot be read either, so it may only be unmounted; look at that before putting history back"
 	}
 	job.Pause()

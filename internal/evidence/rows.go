@@ -2,8 +2,6 @@ package evidence
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
@@ -36,7 +34,7 @@ type Rows struct {
 }
 
 // Add extends the hash by a page, which is given by its own SHA-256.
-func (r *Rows) Add(page Hash) { r.Hash = sha256.Sum256(slices.Concat(r.Hash[:], page[:])) }
+func (r *Rows) Add(page Hash) { r.Hash.Add(page) }
 
 // SignRows signs what the node has handed out.
 func (n *Notary) SignRows(r *Rows) ([]byte, error) {

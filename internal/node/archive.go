@@ -46,3 +46,19 @@ func adviseOnArchive(nodes []*recantpb.NodeStatus) (advice []string) {
 	}
 	return advice
 }
+
+// adviseOnBackup says that the cluster depends on the place that it was restored from, for as long as it does.
+func adviseOnBackup(settings cluster.Archive, nodes []*recantpb.NodeStatus) []string {
+	var uncopied uint64
+	for _, n := range nodes {
+		uncopied += n.UncopiedBytes
+	}
+	if uncopied == 0 {
+		return nil
+	}
+	next := "It is being copied to " + settings.Locations[0] + "."
+	if settings.Off {
+		next = "To have it copied, run: recant cluster set --archive PLACE"
+	}
+	return []string{fmt.Sprintf("The cluster depends on the backup at %s, which alone has %d MiB of its history. Keep that place. %s", settings.Backup, uncopied>>20+1, next)}
+}

@@ -55,6 +55,9 @@ type InitOptions struct {
 	Cut time.Time
 	// Origin is what a restored cluster is to put on record.
 	Origin *Origin
+	// Fetch has each node load its own groups at its first start, and Archive says where their old history then is.
+	Fetch   *BackupOrder
+	Archive cluster.Archive
 	// Epochs, Gaps, LogEnds and Partitions are those of a restored history.
 	Epochs        uint64
 	Gaps, LogEnds []cluster.Gap
@@ -73,7 +76,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	if layout, err = cluster.NewLayout(o.Nodes, o.Shards, o.Replicas, o.Groups); err != nil {
 		return nil, "", err
 	}
-	layout.Partitions, layout.LogEnds, layout.InheritedEpochs = o.Partitions, o.LogEnds, o.Epochs
+	layout.Partitions, layout.LogEnds, layout.InheritedEpochs, layout.Archive = o.Partitions, o.LogEnds, o.Epochs, o.Archive
 	if layout.Inherit(o.Gaps); o.Ranges != nil {
 		layout.Ranges = o.Ranges
 	}
@@ -95,7 +98,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	}
 	for _, id := range identities {
 		dir := fs.PathJoin(o.Dir, layout.Node(id.Self).Name)
-		if err = createFolder(fs, dir, id); err == nil && o.Origin != nil {
+		if err = createFolder(fs, dir, id, o.Fetch); err == nil && o.Origin != nil {
 			err = o.Origin.write(fs, dir)
 		}
 		if err != nil {
@@ -111,7 +114,7 @@ func Init(fs vfs.FS, o InitOptions) (layout *cluster.Layout, token string, err e
 	return layout, token, err
 }
 
-func createFolder(fs vfs.FS, dir string, id *cluster.Identity) error {
+func createFolder(fs vfs.FS, dir string, id *cluster.Identity, fetch *BackupOrder) error {
 	if err := durable.MakeDir(fs, dir); err != nil { // its mode keeps the keys private
 		return err
 	}
@@ -123,7 +126,7 @@ func createFolder(fs vfs.FS, dir string, id *cluster.Identity) error {
 	if err := store.Seed(fs, fs.PathJoin(dir, storeDir), id.Layout.GroupsOn(id.Self), members); err != nil {
 		return err
 	}
-	return writeIdentity(fs, dir, id)
+	return storedIdentity{Identity: id, Fetch: fetch}.writeSummed(fs, dir)
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {

@@ -19,6 +19,8 @@ type storedIdentity struct {
 	*cluster.Identity
 	// RestoredStore is the fingerprint of the store that a restore made for this node, if one did (restored.go).
 	RestoredStore string `json:"restored_store,omitempty"`
+	// Fetch is the backup from which the node loads its own store, if it comes of a direct restore (restored.go).
+	Fetch *BackupOrder `json:"fetch,omitempty"`
 	// Checksum covers the other members. Format 1 had none, and its folders get one when their data is labelled.
 	Checksum string `json:"checksum,omitempty"`
 }

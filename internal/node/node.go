@@ -61,6 +61,7 @@ type node struct {
 	signIn     *signin.Follower
 	watch      *evidence.Watch
 	backups    *backupsource.Source
+	images     *backupsource.Images
 	archiver   *archiver.Archiver
 	conflicts  *index.Index
 	metrics    *prometheus.Registry
@@ -126,6 +127,9 @@ func (p *process) open(ctx context.Context) error {
 	if err := checkMember(p.view.Layout(), p.identity.Self); err != nil {
 		return err
 	}
+	if err := fetchRestored(ctx, p.Options); err != nil {
+		return err
+	}
 	return openFolder(ctx, &p.Options, p.view.Layout())
 }
 
@@ -176,6 +180,7 @@ func (p *process) runOnce(ctx context.Context, o Options, st *store.Store, backg
 	}
 	defer n.standby.Close()
 	defer n.backups.Close()
+	defer n.images.Close()
 	defer n.router.Close()
 	defer n.records.Transactions().Close()
 	for _, g := range st.Groups() { // the saved layout may be older than the store, which is by now known to be this node's
@@ -229,6 +234,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.host.OnLead(recs.ExpireOutcomes)
 	n.control = control.New(n.router, n.host, n.identity, recs)
 	n.backups = backupsource.New(n.router, n.host, notary, n.control.Mover())
+	n.images = backupsource.NewImages(n.router, n.host, notary)
 	n.host.OnLeadControl(n.control.ExpireRequests)
 	keeping.Host, keeping.Router, keeping.Control, keeping.SignIn = n.host, n.router, n.control, n.signIn
 	if n.keeper, err = epoch.New(keeping); err != nil {
@@ -261,7 +267,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper, Standby: n.standby,
 		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
-		Evidence: notary, Backups: backups{n.backups, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
+		Evidence: notary, Backups: backups{n.backups, n.images, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
 		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 		Log: n.Log, SlowCall: n.SlowCall,
 	})
@@ -278,6 +284,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 // backups is the service's one view of them.
 type backups struct {
 	*backupsource.Source
+	*backupsource.Images
 	*backupsource.Finished
 	*suspension.Suspensions
 }

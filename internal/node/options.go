@@ -59,7 +59,9 @@ type Options struct {
 	Upgrade bool
 	// UpgradeWithout names the members that it need not hear from before that.
 	UpgradeWithout []string
-	Log            *slog.Logger
+	// Fetch loads the store of a node that comes of a direct restore. Without it, such a node does not start.
+	Fetch FetchFunc
+	Log   *slog.Logger
 
 	// The rest replace the machine and its sizes, for tests.
 	FS vfs.FS

@@ -1,14 +1,18 @@
 package node
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 )
 
 // A restored folder reaches its machine by a copy, often over the store that a prepared restore sent ahead. That store is sound,
@@ -33,10 +37,53 @@ func ExpectStore(fs vfs.FS, dir, finished string) error {
 	return identity.writeSummed(fs, dir)
 }
 
+// BackupOrder names the backup of a direct restore, and the key that must have signed it. It is part of the identity,
+// so no copy of a folder can bring the empty store without it.
+type BackupOrder struct {
+	Place  string `json:"place"`
+	Backup string `json:"backup"`
+	Key    string `json:"key"`
+}
+
+// FetchFunc loads a node's groups into its closed store, or goes on with that.
+type FetchFunc func(ctx context.Context, o Options, id *cluster.Identity, from BackupOrder) error
+
+// fetchRestored returns nil once the store is loaded, if the node comes of a direct restore. A new disk is filled from the other replicas.
+func fetchRestored(ctx context.Context, o Options) error {
+	identity, err := readStoredIdentity(o.FS, o.Dir)
+	if err != nil || !identity.fetches(o) {
+		return err
+	}
+	if o.Fetch == nil {
+		return errors.New("the node has yet to load its backup, which `recant node` does")
+	}
+	err = o.Fetch(ctx, o, identity.Identity, *identity.Fetch)
+	if ctx.Err() != nil {
+		return errStopped
+	} else if err != nil {
+		return fmt.Errorf("loading backup %s from %s: %w. Start the node again to go on", identity.Fetch.Backup, identity.Fetch.Place, err)
+	}
+	return nil
+}
+
+func (s storedIdentity) fetches(o Options) bool {
+	return s.Fetch != nil && !storeWasOpened(o) && !isEmpty(o, storeDir)
+}
+
+// Fetching reports whether the node in a folder has yet to finish loading its backup.
+func Fetching(fs vfs.FS, dir string) bool {
+	identity, err := readStoredIdentity(fs, dir)
+	return err == nil && identity.fetches(Options{FS: fs, Dir: dir})
+}
+
+func storeWasOpened(o Options) bool {
+	return isLabelled(o, storeDir) || exists(o, o.FS.PathJoin(storeDir, stampFile))
+}
+
 // checkRestoredStore refuses a store that is not the one that the node's restore finished, and changes nothing.
 func checkRestoredStore(o Options) error {
 	identity, err := readStoredIdentity(o.FS, o.Dir)
-	if err != nil || identity.RestoredStore == "" || isLabelled(o, storeDir) || exists(o, o.FS.PathJoin(storeDir, stampFile)) {
+	if err != nil || identity.RestoredStore == "" || storeWasOpened(o) {
 		return err
 	}
 	dir, fault := o.FS.PathJoin(o.Dir, storeDir), "is empty"

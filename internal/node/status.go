@@ -54,7 +54,7 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 	showEpoch(status, s.keeper.Status())
 	status.DiskFreeBytes, status.DiskFull = h.DiskSpace()
 	archived := s.archiver.Report()
-	status.ArchivedBytes, status.ArchiveProblem = uint64(archived.Bytes), archived.Problem
+	status.ArchivedBytes, status.ArchiveProblem, status.UncopiedBytes = uint64(archived.Bytes), archived.Problem, uint64(archived.Uncopied)
 	status.ClockDoubtMs = h.Clock.Doubt().Seconds() * 1000
 	if err := h.Clock.Ready(); err != nil {
 		status.WaitingForTime = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
@@ -170,7 +170,7 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 		node.State, node.Dead, node.ShardsHeld, node.Standby = progress.State, progress.Dead, progress.ShardsHeld, n.Standby
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Advice = slices.Concat(adviseOnRecovery(status), adviseOnReturns(status), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes))
+	status.Advice = slices.Concat(adviseOnRecovery(status), adviseOnReturns(status), adviseOnHealing(status.Groups), adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes), adviseOnBackup(layout.Archive, status.Nodes))
 	return status
 }
 

@@ -139,7 +139,7 @@ func (g *Group) checkBundles(ctx context.Context, job archive.Job, bundles []Bun
 		if slices.Contains(except, b.Name()) {
 			continue
 		}
-		found := g.store.opts.Archive.Check(ctx, job, b.Bundle)
+		found := checkBundle(ctx, job, g, b)
 		unreadable := errors.Is(found, archive.ErrUnreadable)
 		if found != nil && !unreadable && !errors.Is(found, archive.ErrBad) {
 			return done, found

@@ -32,10 +32,11 @@ import (
 
 // The rows of the Archive table.
 const (
-	bundleRows = "b" // + column + the next segment's first version: an archive.Bundle
-	marksRow   = "m" // the ArchiveMarks
-	scrubRow   = "s" // when the scrub's pass began, and the key from which it goes on
-	badRows    = "x" // + a bundle's key: the scrub found it missing, altered or unreadable
+	bundleRows  = "b" // + column + the next segment's first version: an archive.Bundle
+	marksRow    = "m" // the ArchiveMarks
+	restoredRow = "r" // the restoredBundles
+	scrubRow    = "s" // when the scrub's pass began, and the key from which it goes on
+	badRows     = "x" // + a bundle's key: the scrub found it missing, altered or unreadable
 )
 
 // SegmentCounts has a number of segments for each column, counted from the first.
@@ -101,7 +102,7 @@ func (w *Writer) AddBundles(bundles []Bundle) error {
 	}
 	for _, b := range bundles {
 		if b.Number == marks.Archived[b.column] {
-			w.SetRow(Archive, b.key(), b.Append(nil))
+			w.SetRow(Archive, b.key(), b.Bundle.Append(nil))
 			marks.Archived[b.column]++
 			marks.Bytes += b.Bytes()
 		}

@@ -39,6 +39,8 @@ type Archiving struct {
 	// uploaded has the bundles that Upload has read back, until ReadBack comes to them.
 	uploaded map[archive.Bundle]time.Time
 	packing  packing
+	// copiedAhead is the key up to which copyAhead has come.
+	copiedAhead string
 }
 
 // Archiving returns an Archiving that has read nothing back. The store must have an archive.

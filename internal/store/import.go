@@ -102,8 +102,8 @@ func (g *Group) checkKeeps(state *groupState) error {
 }
 
 // receive writes the copy's files beside the group's own, and its rows to the batch. It changes
-// state to name the files as they are named here.
-func (g *Group) receive(in *chunkReader, state *groupState, held manifest, batch *kv.Batch) error {
+// state to name the files as they are named here. Any last rows sort after the copy's.
+func (g *Group) receive(in *chunkReader, state *groupState, held manifest, batch *kv.Batch, last ...Row) error {
 	for i := range g.columns {
 		if err := g.receiveColumn(in, i, &state.columns[i], &held); err != nil {
 			return err
@@ -117,6 +117,11 @@ func (g *Group) receive(in *chunkReader, state *groupState, held manifest, batch
 	}
 	if err := readRows(in, func(key, value string) error { return batch.Set(g.space(), key, value) }); err != nil {
 		return err
+	}
+	for _, row := range last {
+		if err := batch.Set(g.space(), row.Key, string(row.Value)); err != nil {
+			return err
+		}
 	}
 	return batch.Finish()
 }

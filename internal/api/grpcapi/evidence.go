@@ -29,6 +29,7 @@ func (a *api) describeBackups() *grpc.ServiceDesc {
 			unary(a, "BeginBackup", s.BeginBackup),
 			unary(a, "ReadBackupRows", s.ReadBackupRows),
 			unary(a, "ReadBackupHistory", s.ReadBackupHistory),
+			unary(a, "ReadBackupImage", s.ReadBackupImage),
 			unary(a, "FinishBackup", s.FinishBackup),
 			unary(a, "SetReadOnly", s.SetReadOnly),
 		},

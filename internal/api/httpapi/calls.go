@@ -55,6 +55,7 @@ func (h *handler) calls() []route {
 		bind(h, post, "/v1/backups", fromBody(maxBodyBytes, apijson.DecodeBeginBackup), s.BeginBackup),
 		bind(h, post, "/v1/backups/rows", fromBody(maxBodyBytes, apijson.DecodeBackupRows), s.ReadBackupRows),
 		bind(h, post, "/v1/backups/history", fromBody(maxBodyBytes, apijson.DecodeBackupHistory), s.ReadBackupHistory),
+		bind(h, post, "/v1/backups/image", fromBody(maxBodyBytes, apijson.DecodeBackupImage), s.ReadBackupImage),
 		bind(h, post, "/v1/backups/finish", fromBody(maxBodyBytes, apijson.DecodeFinishBackup), s.FinishBackup),
 		bind(h, put, "/v1/backups/read-only", fromBody(maxBodyBytes, apijson.DecodeSetReadOnly), s.SetReadOnly),
 

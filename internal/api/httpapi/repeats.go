@@ -18,7 +18,7 @@ const PerhapsRepeated = "a library or a proxy may have sent this request before,
 // readingPosts are the calls that change nothing, though their method is POST.
 var readingPosts = []string{
 	"/v1/read", "/v1/audit", "/v1/audit/feed", "/v1/audit/summary", "/v1/key-lists", "/v1/rollbacks/{id}/conflicts", "/v1/rollbacks/{id}/groups",
-	"/v1/checkpoints", "/v1/verify", "/v1/export", "/v1/backups", "/v1/backups/rows", "/v1/backups/history",
+	"/v1/checkpoints", "/v1/verify", "/v1/export", "/v1/backups", "/v1/backups/rows", "/v1/backups/history", "/v1/backups/image",
 }
 
 func isReadingPost(path string) bool {

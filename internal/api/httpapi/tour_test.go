@@ -116,6 +116,7 @@ func visitEvidence(t *tour) {
 	verified := t.call(`POST /v1/verify {"checkpoint":%s}`, backup.json("checkpoint"))
 	t.call(`POST /v1/backups/rows {"cursor":%q}`, backup["row_cursors"].([]any)[0])
 	t.call(`POST /v1/backups/history {"group":1,"up_to":%q}`, verified["cut"])
+	t.call(`POST /v1/backups/image {"group":1}`)
 	t.call(`POST /v1/backups/finish {"cut":%q}`, verified["cut"])
 	t.call(`PUT /v1/backups/read-only {"read_only":true,"reason":"a move"}`)
 	t.call(`PUT /v1/backups/read-only {"read_only":false}`)

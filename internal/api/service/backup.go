@@ -13,6 +13,7 @@ type Backups interface {
 	BeginBackup(ctx context.Context, by records.Author, req *recantpb.BeginBackupRequest) (*recantpb.BackupCut, error)
 	ReadBackupRows(ctx context.Context, req *recantpb.ReadBackupRowsRequest) (*recantpb.BackupRows, error)
 	ReadBackupHistory(ctx context.Context, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error)
+	ReadBackupImage(ctx context.Context, req *recantpb.ReadBackupImageRequest) (*recantpb.BackupImage, error)
 	FinishBackup(ctx context.Context, req *recantpb.FinishBackupRequest) (*recantpb.FinishedBackup, error)
 	SetReadOnly(ctx context.Context, by records.Author, req *recantpb.SetReadOnlyRequest) (*recantpb.ReadOnlyState, error)
 }
@@ -48,6 +49,13 @@ func (s *Service) ReadBackupRows(ctx context.Context, c Caller, req *recantpb.Re
 func (s *Service) ReadBackupHistory(ctx context.Context, c Caller, req *recantpb.ReadBackupHistoryRequest) (*recantpb.BackupHistory, error) {
 	return serveBackup(ctx, s, c, "backup_history", func() (*recantpb.BackupHistory, error) {
 		return s.deps.Backups.ReadBackupHistory(ctx, req)
+	})
+}
+
+// ReadBackupImage returns a page of a group's image.
+func (s *Service) ReadBackupImage(ctx context.Context, c Caller, req *recantpb.ReadBackupImageRequest) (*recantpb.BackupImage, error) {
+	return serveBackup(ctx, s, c, "backup_image", func() (*recantpb.BackupImage, error) {
+		return s.deps.Backups.ReadBackupImage(ctx, req)
 	})
 }
 

@@ -42,6 +42,7 @@ func (l live) evidenceAccess() []access {
 	return []access{
 		{"auditor", "", `POST /v1/backups/rows {"cursor":"` + cut.RowCursors[0] + `"}`, &pb.ReadBackupRowsRequest{Cursor: cut.RowCursors[0]}},
 		{"auditor", "", `POST /v1/backups/history {"up_to":"0000000000000001"}`, &pb.ReadBackupHistoryRequest{UpTo: 1}},
+		{"auditor", "", `POST /v1/backups/image {}`, &pb.ReadBackupImageRequest{}},
 		{"auditor", "", `POST /v1/backups/finish {"cut":"0000000000000001"}`, &pb.FinishBackupRequest{Cut: 1}},
 		{"operator", "", `PUT /v1/backups/read-only {"read_only":false}`, &pb.SetReadOnlyRequest{}},
 		{"auditor", "", "POST /v1/backups", &pb.BeginBackupRequest{}},

@@ -206,6 +206,170 @@ func (x *Rows) GetNext() []byte {
 	return nil
 }
 
+// ImagePosition begins an image, or is a place in one that a node is making. A caller's cursor is one.
+type ImagePosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// To begin: the signed statement of the bundles that the caller has, and a stamp that the image must reach.
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	From  uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	// To go on.
+	Node          uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
+	Image         string `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	Page          uint64 `protobuf:"varint,6,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImagePosition) Reset() {
+	*x = ImagePosition{}
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImagePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImagePosition) ProtoMessage() {}
+
+func (x *ImagePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImagePosition.ProtoReflect.Descriptor instead.
+func (*ImagePosition) Descriptor() ([]byte, []int) {
+	return file_internal_backupsource_sourcepb_source_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImagePosition) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ImagePosition) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ImagePosition) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ImagePosition) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ImagePosition) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *ImagePosition) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+// ImagePage is a BackupImage, whose cursor is yet to be encoded.
+type ImagePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Ends          uint32                 `protobuf:"varint,2,opt,name=ends,proto3" json:"ends,omitempty"`
+	Bundle        []byte                 `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Signed        []byte                 `protobuf:"bytes,4,opt,name=signed,proto3" json:"signed,omitempty"`
+	Next          *ImagePosition         `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImagePage) Reset() {
+	*x = ImagePage{}
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImagePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImagePage) ProtoMessage() {}
+
+func (x *ImagePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImagePage.ProtoReflect.Descriptor instead.
+func (*ImagePage) Descriptor() ([]byte, []int) {
+	return file_internal_backupsource_sourcepb_source_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ImagePage) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ImagePage) GetEnds() uint32 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
+func (x *ImagePage) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *ImagePage) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *ImagePage) GetNext() *ImagePosition {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
@@ -228,7 +392,20 @@ const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\alineage\x18\v \x01(\fR\alineage\".\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x8d\x01\n" +
+	"\rImagePosition\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\x12\x14\n" +
+	"\x05image\x18\x05 \x01(\tR\x05image\x12\x12\n" +
+	"\x04page\x18\x06 \x01(\x04R\x04page\"\x95\x01\n" +
+	"\tImagePage\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04ends\x18\x02 \x01(\rR\x04ends\x12\x16\n" +
+	"\x06bundle\x18\x03 \x01(\fR\x06bundle\x12\x16\n" +
+	"\x06signed\x18\x04 \x01(\fR\x06signed\x120\n" +
+	"\x04next\x18\x05 \x01(\v2\x1c.recant.backup.ImagePositionR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"
 
 var (
 	file_internal_backupsource_sourcepb_source_proto_rawDescOnce sync.Once
@@ -242,17 +419,20 @@ func file_internal_backupsource_sourcepb_source_proto_rawDescGZIP() []byte {
 	return file_internal_backupsource_sourcepb_source_proto_rawDescData
 }
 
-var file_internal_backupsource_sourcepb_source_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_backupsource_sourcepb_source_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_backupsource_sourcepb_source_proto_goTypes = []any{
-	(*Position)(nil), // 0: recant.backup.Position
-	(*Rows)(nil),     // 1: recant.backup.Rows
+	(*Position)(nil),      // 0: recant.backup.Position
+	(*Rows)(nil),          // 1: recant.backup.Rows
+	(*ImagePosition)(nil), // 2: recant.backup.ImagePosition
+	(*ImagePage)(nil),     // 3: recant.backup.ImagePage
 }
 var file_internal_backupsource_sourcepb_source_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: recant.backup.ImagePage.next:type_name -> recant.backup.ImagePosition
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_backupsource_sourcepb_source_proto_init() }
@@ -266,7 +446,7 @@ func file_internal_backupsource_sourcepb_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backupsource_sourcepb_source_proto_rawDesc), len(file_internal_backupsource_sourcepb_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

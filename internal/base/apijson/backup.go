@@ -36,6 +36,27 @@ func DecodeBackupHistory(body []byte) (*recantpb.ReadBackupHistoryRequest, error
 	return &recantpb.ReadBackupHistoryRequest{Group: form.Group, After: uint64(form.After), UpTo: uint64(form.UpTo)}, err
 }
 
+// DecodeBackupImage decodes a request for a page of a group's image.
+func DecodeBackupImage(body []byte) (*recantpb.ReadBackupImageRequest, error) {
+	var form struct {
+		Group  uint32         `json:"group"`
+		After  jsontext.Value `json:"after"`
+		Cursor string         `json:"cursor"`
+	}
+	err := Decode(body, &form)
+	return &recantpb.ReadBackupImageRequest{Group: form.Group, After: form.After, Cursor: form.Cursor}, err
+}
+
+func backupImageForm(m *recantpb.BackupImage) any {
+	return struct {
+		Data   []byte         `json:"data"`
+		Ends   uint32         `json:"ends,omitzero"`
+		Bundle []byte         `json:"bundle,omitzero"`
+		Signed jsontext.Value `json:"signed,omitzero"`
+		Cursor string         `json:"cursor,omitzero"`
+	}{m.Data, m.Ends, m.Bundle, m.Signed, m.Cursor}
+}
+
 func backupCutForm(c *recantpb.BackupCut) any {
 	return struct {
 		Checkpoint jsontext.Value `json:"checkpoint"`

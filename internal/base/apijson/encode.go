@@ -24,7 +24,7 @@ var encodeOptions = json.JoinOptions(
 		as(errorForm), as(gapForm), as(refForm), as(scanRangeForm), as(recordForm), as(foundForm), as(changeForm),
 		as(getForm), as(transactedForm), as(readForm), as(scanForm), as(auditForm), as(fieldChangeForm), as(summaryForm),
 		as(signingKeyForm), as(checkpointForm), as(verificationForm), as(exportPageForm),
-		as(backupCutForm), as(backupRowsForm), as(backupHistoryForm), as(finishedBackupForm), as(readOnlyForm),
+		as(backupCutForm), as(backupRowsForm), as(backupHistoryForm), as(backupImageForm), as(finishedBackupForm), as(readOnlyForm),
 		as(selectorForm), as(rollbackForm), as(rollbacksForm), as(keyOutcomeForm), as(keyOutcomesForm),
 		as(listedConflictForm), as(conflictsForm), as(conflictDetailForm),
 		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm), as(recoveryPlanForm), as(recoveredForm), as(standbyStatusForm),

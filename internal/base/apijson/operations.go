@@ -124,6 +124,7 @@ func nodeStatusForm(n *recantpb.NodeStatus) any {
 		WaitingForTime string  `json:"waiting_for_time,omitzero"`
 		ArchivedBytes  uint64  `json:"archived_bytes,omitzero"`
 		ArchiveProblem string  `json:"archive_problem,omitzero"`
+		UncopiedBytes  uint64  `json:"uncopied_bytes,omitzero"`
 		Epoch          uint64  `json:"epoch,omitzero"`
 		Frozen         bool    `json:"frozen,omitzero"`
 		Fenced         string  `json:"fenced,omitzero"`
@@ -131,7 +132,7 @@ func nodeStatusForm(n *recantpb.NodeStatus) any {
 	}{
 		n.Name, n.Zone, n.Up, n.ClockOffsetMs, n.ShardsLed, n.DiskFreeBytes, n.DiskFull, n.StoredBytes, n.CpuS, n.Elections,
 		n.Machine, n.State, n.Dead, n.ShardsHeld, n.Peers, n.Release, n.OldestFormat, n.NewestFormat, n.ClockDoubtMs, n.WaitingForTime,
-		n.ArchivedBytes, n.ArchiveProblem, n.Epoch, n.Frozen, n.Fenced, n.Standby,
+		n.ArchivedBytes, n.ArchiveProblem, n.UncopiedBytes, n.Epoch, n.Frozen, n.Fenced, n.Standby,
 	}
 }
 

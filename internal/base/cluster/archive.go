@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
@@ -27,6 +28,21 @@ type Archive struct {
 	// Off says that no more history leaves the replicas.
 	Off       bool          `json:"off,omitempty"`
 	KeepLocal time.Duration `json:"keep_local_ns,omitempty"`
+	// Backup is the last of the Locations, if the cluster was restored directly from there. It is only ever read.
+	Backup string `json:"backup,omitempty"`
+}
+
+// RestoredFrom returns the settings of a cluster whose old history is in a backup's place.
+func RestoredFrom(place string) Archive {
+	return Archive{Locations: []string{place}, Off: true, KeepLocal: DefaultKeepLocal, Backup: place}
+}
+
+// CheckWritable refuses the place of that backup.
+func (a Archive) CheckWritable(location string) error {
+	if a.Backup != "" && strings.TrimRight(location, "/") == strings.TrimRight(a.Backup, "/") {
+		return recantpb.Invalidf("%s holds the backup that the cluster was restored from; the archive needs a place of its own", location)
+	}
+	return nil
 }
 
 // With returns the settings after a change, in which zero values change nothing.
@@ -35,6 +51,9 @@ func (a Archive) With(location, marker string, keepLocal time.Duration) (Archive
 	case location == ArchiveOff:
 		a.Off = len(a.Locations) > 0
 	case location != "":
+		if err := a.CheckWritable(location); err != nil {
+			return a, err
+		}
 		others := slices.DeleteFunc(slices.Clone(a.Locations), func(other string) bool { return other == location })
 		if len(others) >= maxArchives {
 			return a, recantpb.Invalidf("the archive has been in %d places, which is the most; use one of them again", len(others))

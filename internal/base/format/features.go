@@ -60,6 +60,8 @@ const (
 	Seams Feature = 5
 	// BackupEpochs has a backup say which epochs' numbers its history has used.
 	BackupEpochs Feature = 5
+	// Images lets a backup hold its groups' images, and a layout read history from a backup's place.
+	Images Feature = 5
 	// Canvasses let a follower answer a read of the present, with a majority and no leader.
 	Canvasses Feature = 5
 

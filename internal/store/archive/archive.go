@@ -100,17 +100,21 @@ func (e badError) Unwrap() []error { return []error{e.public, ErrBad} }
 
 var errUnknown = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node has not yet learned where the archive is")
 
+var errPassedOver = errors.New("the location was not tried")
+
 // anywhere tries each location. It is the present one's word that makes a bundle bad, since an earlier
 // one may have been retired, and never answer again.
 func (a *Archive) anywhere(b Bundle, try func(location string) error) error {
 	var present, earlier error
-	for _, location := range a.opts.Settings().Locations {
+	settings := a.opts.Settings()
+	for _, location := range settings.Locations {
 		switch err := try(location); {
 		case err == nil:
 			return nil
+		case errors.Is(err, errPassedOver):
 		case present == nil:
 			present = failure(location, b, err)
-		case !errors.Is(err, ErrBad):
+		case !errors.Is(err, ErrBad) || location == settings.Backup:
 			earlier = failure(location, b, err)
 		}
 	}
@@ -193,19 +197,39 @@ func (p Present) Get(ctx context.Context, job Job, b Bundle) ([]byte, error) {
 }
 
 // Get reads a bundle whole, past the cache, and returns the segment's file.
-func (a *Archive) Get(ctx context.Context, job Job, b Bundle) (file []byte, err error) {
+func (a *Archive) Get(ctx context.Context, job Job, b Bundle) ([]byte, error) {
+	return a.get(ctx, job, b, true)
+}
+
+// get looks in a backup's place only if it is told to.
+func (a *Archive) get(ctx context.Context, job Job, b Bundle, inBackup bool) (file []byte, err error) {
 	err = a.anywhere(b, func(location string) (err error) {
+		if !inBackup && location == a.opts.Settings().Backup {
+			return errPassedOver
+		}
 		file, err = a.getFrom(ctx, job, location, "", b)
 		return err
 	})
 	return file, err
 }
 
+// Bring copies a bundle from any other location, unless this one has it.
+func (p Present) Bring(ctx context.Context, job Job, b Bundle) error {
+	if _, err := p.Get(ctx, job, b); !errors.Is(err, ErrBad) {
+		return err
+	}
+	file, err := p.archive.Get(ctx, job, b)
+	if err != nil {
+		return err
+	}
+	return p.Put(ctx, job, b, file[:b.Bytes()]) // its table follows it
+}
+
 // Check reads a bundle whole. If the archive gives its marker but not this bundle, the error wraps ErrUnreadable.
 // That must be so twice in a row, so that the end of an outage is not blamed on a bundle.
-func (a *Archive) Check(ctx context.Context, job Job, b Bundle) (err error) {
+func (a *Archive) Check(ctx context.Context, job Job, b Bundle, inBackup bool) (err error) {
 	for range 2 {
-		if _, err = a.Get(ctx, job, b); err == nil || errors.Is(err, ErrBad) || !a.answers(ctx) {
+		if _, err = a.get(ctx, job, b, inBackup); err == nil || errors.Is(err, ErrBad) || !a.answers(ctx) {
 			return err
 		}
 	}
@@ -241,6 +265,9 @@ func (a *Archive) getFrom(ctx context.Context, job Job, location, witness string
 
 // Mark checks that this node can write a new marker to a location, and read it back whole and in part.
 func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ error) {
+	if err := a.opts.Settings().CheckWritable(location); err != nil {
+		return "", err
+	}
 	p := Present{rand.Text(), a, location}
 	_, err := request(ctx, a, location, readPatience, func(ctx context.Context, s watched) (struct{}, error) {
 		return struct{}{}, s.Put(ctx, markers+p.Marker, []byte(p.Marker))

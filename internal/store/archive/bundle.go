@@ -82,6 +82,12 @@ func Pack(e column.Entry, file []byte, step func() error) (_ Bundle, object []by
 	return Bundle{Entry: e, Hash: hash(whole.Sum(nil)), TableHash: sha256.Sum256(object[len(file):])}, object, nil
 }
 
+// Holds reports whether an object is the bundle.
+func (b Bundle) Holds(object []byte) bool {
+	sound, _ := b.holds(object, func() error { return nil })
+	return sound
+}
+
 // holds reports whether an object is the bundle. Each chunk is checked as a reader of it would check it, and
 // the table then vouches for all of them.
 func (b Bundle) holds(object []byte, step func() error) (bool, error) {

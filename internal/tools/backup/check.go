@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -13,7 +14,14 @@ var errAltered = errors.New("the backup has been altered")
 
 // Check reads the whole backup, and checks each piece against its name and the history against the signed chains.
 func (b *Backup) Check(ctx context.Context, progress *Progress) error {
+	var read sync.Map
+	first := func(name string) bool { _, again := read.LoadOrStore(name, true); return !again }
 	return eachGroup(ctx, b.Groups, func(ctx context.Context, g int) error {
+		if b.Groups[g].Image != nil {
+			if err := b.checkImage(ctx, g, first); err != nil {
+				return fmt.Errorf("%w (only a direct restore needs that)", err)
+			}
+		}
 		if err := b.readHistory(ctx, g, 0, progress, func([]*store.Packed, hlc.Timestamp) error { return nil }); err != nil {
 			return err
 		}

@@ -31,11 +31,16 @@ type outcome struct {
 	Backup evidence.Stamp  `json:"backup"`
 	Layout *cluster.Layout `json:"layout"`
 	Token  string          `json:"token"`
+	// Direct says that the nodes keep their empty stores, and load them.
+	Direct bool `json:"direct,omitzero"`
 }
 
 // commit makes draft the finished cluster of dir.
 func (o *outcome) commit(draft, dir string) error {
 	for _, n := range o.Layout.Nodes {
+		if o.Direct {
+			break
+		}
 		if err := node.ExpectStore(vfs.Default, filepath.Join(draft, n.Name), node.StoreDir(filepath.Join(dir, PreparedDir, n.Name))); err != nil {
 			return err
 		}
@@ -57,7 +62,7 @@ func (o *outcome) commit(draft, dir string) error {
 }
 
 // finishedIn returns the cluster that waits in dir to be moved into place, or nil. It must be the one that is asked for.
-func (b *Backup) finishedIn(asked node.InitOptions) (*outcome, error) {
+func (b *Backup) finishedIn(asked node.InitOptions, direct bool) (*outcome, error) {
 	dir := asked.Dir
 	text, err := os.ReadFile(filepath.Join(dir, finishedDir, outcomeFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -72,6 +77,9 @@ func (b *Backup) finishedIn(asked node.InitOptions) (*outcome, error) {
 	if o.Backup != b.Checkpoint.Cut {
 		id, _ := o.Backup.MarshalText()
 		return nil, fmt.Errorf("a restore of an earlier backup has all but ended in %s; finish it with --backup %s, or use a new folder", dir, id)
+	}
+	if o.Direct != direct {
+		return nil, fmt.Errorf("a restore has all but ended in %s; finish it with --direct=%v, or use a new folder", dir, o.Direct)
 	}
 	if asked, _, err = b.shape(asked); err != nil {
 		return nil, err

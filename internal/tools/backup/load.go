@@ -22,7 +22,8 @@ const (
 	// that keeps each checkpoint worth its syncs.
 	dirtyBytes, minDirtyBytes = 384 << 20, 8 << 20
 	// historyBytes are loaded between checkpoints at most. Until the next, each heir has its own copy of what it shares.
-	historyBytes = 256 << 20
+	historyBytes     = 256 << 20
+	loaderCacheBytes = 16 << 20
 )
 
 // loader fills the stores of a new cluster from a backup. It gives all of a group's replicas the same
@@ -30,7 +31,7 @@ const (
 type loader struct {
 	*Backup
 	layout *cluster.Layout
-	// heirs has an element for each of the backup's groups, and stores one for each node.
+	// heirs has an element for each of the backup's groups, and stores one for each node. That is nil if another process loads it.
 	heirs  [][]cluster.GroupID
 	stores []*store.Store
 	// planned is preparation.Planned, and finishing says that replicas may come to hold this backup's rows.
@@ -45,7 +46,7 @@ func (l *loader) open(dir string) error {
 	workers := newWorkers()
 	for i, n := range l.layout.Nodes {
 		workers.Go(func() (err error) {
-			l.stores[i], err = store.Open(vfs.Default, node.StoreDir(filepath.Join(dir, n.Name)), l.layout.GroupsOn(n.ID), store.Options{CacheBytes: 16 << 20, Unpaced: true})
+			l.stores[i], err = store.Open(vfs.Default, node.StoreDir(filepath.Join(dir, n.Name)), l.layout.GroupsOn(n.ID), store.Options{CacheBytes: loaderCacheBytes, Unpaced: true})
 			return err
 		})
 	}
@@ -73,7 +74,7 @@ func newWorkers() *errgroup.Group {
 func (l *loader) checkpoint(from int) error {
 	workers := newWorkers()
 	for _, s := range l.stores {
-		if s.DirtyBytes() >= from {
+		if s != nil && s.DirtyBytes() >= from {
 			workers.Go(func() error {
 				if err := s.Checkpoint(); err != nil {
 					return err
@@ -87,7 +88,9 @@ func (l *loader) checkpoint(from int) error {
 
 func (l *loader) replicas(g cluster.GroupID) (replicas []*store.Group) {
 	for _, id := range l.layout.Groups[g] {
-		replicas = append(replicas, l.stores[id-1].Group(g))
+		if s := l.stores[id-1]; s != nil {
+			replicas = append(replicas, s.Group(g))
+		}
 	}
 	return replicas
 }
@@ -141,17 +144,19 @@ func (l *loader) lineage(g int) (store.Lineage, error) {
 // loadHistory gives each replica the runs that it lacks. A run, or each part of it between splits, is one entry for
 // every heir, even one that it has no change for, so a replica's stamp says which it has.
 func (l *loader) loadHistory(ctx context.Context, progress *Progress) error {
-	err := eachGroup(ctx, l.Groups, func(ctx context.Context, g int) error {
-		lineage, err := l.lineage(g)
-		if err != nil {
-			return err
-		}
-		held, _ := l.stamps(g)
-		return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
-			return l.loadRun(g, lineage, changes, store.Range{After: held, UpTo: upTo})
-		})
-	})
+	err := eachGroup(ctx, l.Groups, func(ctx context.Context, g int) error { return l.loadHistoryOf(ctx, g, progress) })
 	return errors.Join(err, l.checkpoint(0))
+}
+
+func (l *loader) loadHistoryOf(ctx context.Context, g int, progress *Progress) error {
+	lineage, err := l.lineage(g)
+	if err != nil {
+		return err
+	}
+	held, _ := l.stamps(g)
+	return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
+		return l.loadRun(g, lineage, changes, store.Range{After: held, UpTo: upTo})
+	})
 }
 
 // loadRun gives a run, or the rest of one, to the replicas whose stamps are from span's start to below its end.
@@ -224,7 +229,12 @@ func (l *loader) loadRowsOf(ctx context.Context, g int) error {
 		return err
 	}
 	if r := l.layout.RangeOf(l.heirs[g][0]); r.Stored() != r.Span() {
-		return l.toHeirs(g, func(_ int, replica *store.Group) error { return replica.Narrow(r.Span(), l.layout.Shards, lineage) })
+		return l.toHeirs(g, func(_ int, replica *store.Group) error {
+			if _, done, err := replica.OwnShards(); done || err != nil {
+				return err
+			}
+			return replica.Narrow(r.Span(), l.layout.Shards, lineage)
+		})
 	}
 	return nil
 }

@@ -65,6 +65,7 @@ type group struct {
 	Rows    []piece `json:"rows"`
 	// SignedRows is the cluster's hash of Rows.
 	SignedRows jsontext.Value `json:"signed_rows,omitzero"`
+	Image      *image         `json:"image,omitzero"`
 }
 
 // run is a piece with the changes above the run before, up to UpTo, and the hash chain after them. The heirs of

@@ -8,11 +8,13 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/evidence"
 )
 
 const (
 	pieceSection = "pieces"
+	imageSection = "images"
 	// pieceBytes of history, before compression, seal a piece.
 	pieceBytes = 32 << 20
 	// maxPieceBytes leaves room for the page that passes pieceBytes, and for the largest row.
@@ -25,9 +27,17 @@ var errDamaged = errors.New("damaged")
 type piece struct {
 	SHA256 evidence.Hash `json:"sha256"`
 	Bytes  int64         `json:"bytes"`
+	// Image names the folder of a piece that only one set of images needs.
+	Image evidence.Stamp `json:"image,omitzero"`
 }
 
-func (p piece) name() string { return pieceSection + "/" + p.SHA256.String() + ".zst" }
+func (p piece) name() string {
+	section := pieceSection
+	if p.Image != 0 {
+		section = imageSection + "/" + hlc.Timestamp(p.Image).String()
+	}
+	return section + "/" + p.SHA256.String() + ".zst"
+}
 
 // With these options and no stream, neither coder can fail or start a goroutine.
 func newEncoder() *zstd.Encoder {

@@ -203,11 +203,13 @@ func above(changes []*store.Packed, stamp hlc.Timestamp) int {
 	return sort.Search(len(changes), func(i int) bool { return changes[i].Version() > stamp })
 }
 
+var errOtherHistory = errors.New("this backup does not add to the one that it was given; use a newer one, or delete that folder to start afresh")
+
 // checkEnd makes sure that the backup's history passes through the place at which a replica's ends.
 func (b *Backup) checkEnd(ctx context.Context, g int, end store.Place) error {
 	start, changes, _, err := b.runAround(ctx, g, end.Stamp)
 	if err == nil && (end.Stamp > b.Cut() || start.Chain.Extend(changes[:above(changes, end.Stamp)], nil) != end.Chain) {
-		return errors.New("this backup does not add to the one that it was given; use a newer one, or delete that folder to start afresh")
+		return errOtherHistory
 	}
 	return err
 }

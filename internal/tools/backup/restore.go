@@ -34,7 +34,7 @@ const (
 func (b *Backup) Restore(ctx context.Context, o node.InitOptions, progress *Progress) (_ *cluster.Layout, token string, err error) {
 	var made *outcome
 	err = exclusively(o.Dir, func() (err error) {
-		if made, err = b.finishedIn(o); err == nil && made == nil {
+		if made, err = b.finishedIn(o, false); err == nil && made == nil {
 			made, err = b.restore(ctx, o, progress, true)
 		}
 		if err != nil {

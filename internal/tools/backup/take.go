@@ -48,6 +48,11 @@ type taker struct {
 // Take adds a backup to a shelf. It reads only the history that is newer than the shelf's last backup,
 // and writes only the pieces that the shelf lacks. With full, or if a gap is newer than that backup, it trusts nothing that is there.
 func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress) (*Backup, error) {
+	return take(ctx, cluster, s, full, progress, nil)
+}
+
+// take is Take, with any images in place of the last backup's.
+func take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress, fresh *freshImages) (*Backup, error) {
 	t := &taker{Backup: &Backup{shelf: s, decoder: newDecoder()}, cluster: cluster, progress: progress, encoder: newEncoder()}
 	found, err := survey(ctx, s, full)
 	if err == nil && !full {
@@ -61,7 +66,7 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 		groups := len(t.Groups)
 		cursors, err := t.begin(ctx, found)
 		if errors.Is(err, errNewGap) {
-			return Take(ctx, cluster, s, true, progress)
+			return take(ctx, cluster, s, true, progress, fresh)
 		} else if err != nil {
 			return nil, err
 		}
@@ -69,7 +74,7 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 		if labels, err := readLabels(ctx, s); err != nil {
 			return nil, err
 		} else if labels.series > found.series && !full {
-			return Take(ctx, cluster, s, false, progress)
+			return take(ctx, cluster, s, false, progress, fresh)
 		}
 		if len(t.Groups) > groups { // a split ends its parent's hold on rows too, and splits come to an end
 			attempt = 1
@@ -83,6 +88,11 @@ func Take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 	}
 	if err := eachGroup(ctx, t.Groups, t.copyHistory); err != nil {
 		return nil, err
+	}
+	if fresh != nil {
+		if err := fresh.adopt(ctx, t); err != nil {
+			return nil, err
+		}
 	}
 	if len(found.clusters) == 0 {
 		if err := t.claim(ctx); err != nil {
@@ -226,6 +236,9 @@ func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string,
 			runs = runs[:lost]
 		}
 		t.Groups[g].History = runs
+		if base.Key() == t.Key() { // a former key's word is not passed on
+			t.Groups[g].Image = base.Groups[ancestor].Image
+		}
 	}
 	return cut.RowCursors, nil
 }
@@ -305,15 +318,24 @@ func (t *taker) copyHistory(ctx context.Context, g int) error {
 }
 
 func (t *taker) put(ctx context.Context, content []byte) (piece, error) {
+	return t.putIn(ctx, 0, content)
+}
+
+// putIn stores a piece in the folder of some images or, with zero, among the other pieces.
+func (t *taker) putIn(ctx context.Context, image evidence.Stamp, content []byte) (piece, error) {
 	stored := t.encoder.EncodeAll(content, nil)
-	p := piece{sha256.Sum256(content), int64(len(stored))}
-	if _, sent := t.sent.Load(p.name()); sent || t.shelved[p.name()] == p.Bytes {
-		return p, nil
+	p := piece{sha256.Sum256(content), int64(len(stored)), image}
+	return p, t.putOnce(ctx, p.name(), stored)
+}
+
+func (t *taker) putOnce(ctx context.Context, name string, stored []byte) error {
+	if _, sent := t.sent.Load(name); sent || t.shelved[name] == int64(len(stored)) {
+		return nil
 	}
-	if err := t.shelf.Put(ctx, p.name(), stored); err != nil {
-		return p, err
+	if err := t.shelf.Put(ctx, name, stored); err != nil {
+		return err
 	}
-	t.progress.Bytes.Add(p.Bytes)
-	t.sent.Store(p.name(), true)
-	return p, nil
+	t.progress.Bytes.Add(int64(len(stored)))
+	t.sent.Store(name, true)
+	return nil
 }

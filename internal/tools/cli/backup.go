@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -120,7 +122,13 @@ func (a *app) backupCreateCommand() *cobra.Command {
 	p := placeFlags(cmd)
 	full := cmd.Flags().Bool("full", false, "send everything, even what the place seems to hold")
 	final := cmd.Flags().Bool("final", false, `make the cluster read-only first, until "backup reopen", so that a move loses nothing; needs the role operator too`)
+	images := cmd.Flags().String("images", "due", "`when` to store images of the live data, which make \"restore --direct\" quick: due, now or never")
 	return a.calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if !slices.Contains([]string{"due", "now", "never"}, *images) {
+			return recantpb.Invalidf("--images is due, now or never, and not %q", *images)
+		} else if *final && *images == "now" {
+			return recantpb.Invalidf("images would keep the cluster read-only for longer; store them with a backup before the final one")
+		}
 		s, err := p.shelf(args[0])
 		if err != nil {
 			return err
@@ -137,8 +145,11 @@ func (a *app) backupCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, err := c.Backups().FinishBackup(ctx, &recantpb.FinishBackupRequest{Cut: uint64(b.Cut())}); err != nil {
-			a.notef("The backup is whole, but the cluster could not be told so, and its alert goes by the one before: %s", err.Error())
+		a.finishBackup(ctx, c, b)
+		if !*final && *images != "never" {
+			if b, err = a.addImages(ctx, c, b, *images == "now", sent); err != nil {
+				return err
+			}
 		}
 		if b.Final() {
 			a.notef("The backup is final: the cluster refuses every change. To call the move off, run: recant backup reopen")
@@ -153,6 +164,28 @@ func (a *app) backupCreateCommand() *cobra.Command {
 			a.notef("To check or restore it, keep this key apart from the backups: %s", b.Key())
 		})
 	})
+}
+
+func (a *app) finishBackup(ctx context.Context, c *client.Client, b *backup.Backup) {
+	if _, err := c.Backups().FinishBackup(ctx, &recantpb.FinishBackupRequest{Cut: uint64(b.Cut())}); err != nil {
+		a.notef("The backup is whole, but the cluster could not be told so, and its alert goes by the one before: %s", err.Error())
+	}
+}
+
+// addImages returns the backup that has them. One that is whole does not fail for want of images that were not asked for.
+func (a *app) addImages(ctx context.Context, c *client.Client, b *backup.Backup, asked bool, sent *backup.Progress) (*backup.Backup, error) {
+	imaged, err := backup.TakeImages(ctx, c.Backups(), b, asked, sent)
+	switch {
+	case err != nil && (asked || ctx.Err() != nil):
+		return nil, fmt.Errorf("backup %s is whole, but has no new images: %w", b.Cut(), err)
+	case err != nil:
+		a.notef("The backup is whole, but has no new images, so a direct restore would take longer. The next backup tries again: %s", err.Error())
+		return b, nil
+	case imaged != b:
+		a.finishBackup(ctx, c, imaged)
+		a.notef("Stored new images, in %s.", strings.Join(imaged.ImageFolders(), ", "))
+	}
+	return imaged, nil
 }
 
 func (a *app) backupReopenCommand() *cobra.Command {

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/node/callertls"
 	"github.com/harbor-mutual/recant/internal/sched/cpu"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -103,7 +104,7 @@ With --join it first becomes a member of a running cluster, unless the folder is
 			}
 		}
 		node.TuneProcess(o.Cores, o.CacheBytes)
-		o.FS = cpu.Disk
+		o.FS, o.Fetch = cpu.Disk, backup.Fetch
 		slog.SetDefault(o.Log)
 		node.DumpOnSignal(o.Dir, o.Log)
 		if *profileAddr != "" {

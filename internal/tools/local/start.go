@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -62,10 +63,20 @@ func (c *Cluster) Start(ctx context.Context, name string, clockOffset time.Durat
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}
+	c.awaitFetch(ctx, name)
 	if err := c.await(ctx, name, "/healthz"); err != nil {
 		return errors.Join(err, c.Kill(name))
 	}
 	return nil
+}
+
+// awaitFetch waits, with no limit, while a running node loads its backup.
+func (c *Cluster) awaitFetch(ctx context.Context, name string) {
+	for node.Fetching(vfs.Default, filepath.Join(c.Dir, name)) {
+		if running, _ := c.Running(name); !running || !wait.Sleep(ctx, pollEvery) { // await says what is wrong
+			return
+		}
+	}
 }
 
 // spawn starts the process and hands it the lock on its PID file. The caller holds the folder's lock.

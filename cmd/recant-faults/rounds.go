@@ -24,12 +24,12 @@ import (
 const portsPerCluster = 100
 
 type longForm struct {
-	faults, perRound, parallel, basePort, splitInto int
-	seed                                            uint64
-	mix                                             workload.Mix
-	dir, binary                                     string
-	only                                            []string
-	privileged, restore, gap, region, archive, keep bool
+	faults, perRound, parallel, basePort, splitInto         int
+	seed                                                    uint64
+	mix                                                     workload.Mix
+	dir, binary                                             string
+	only                                                    []string
+	privileged, restore, direct, gap, region, archive, keep bool
 }
 
 func longFormCommand() *cobra.Command {
@@ -54,6 +54,7 @@ A round that fails keeps its logs.`,
 	f.StringArrayVar(&l.only, "only", nil, "draw only this fault; may be repeated")
 	f.BoolVar(&l.privileged, "privileged", false, "add packet loss, duplicates and full disks, in namespaces of each round's own; needs root, unshare, ip and nft")
 	f.BoolVar(&l.restore, "restore", false, "take backups during each round, and halfway through restore the last into more groups")
+	f.BoolVar(&l.direct, "direct", false, "with --restore, store images too, and have the nodes load the last backup themselves")
 	f.BoolVar(&l.gap, "gap", false, "halfway through each round, destroy all disks but one, and recover with a gap")
 	f.BoolVar(&l.region, "region", false, "halfway through each round, lose all nodes but a standby's, which takes over")
 	cmd.MarkFlagsMutuallyExclusive("restore", "gap", "region")
@@ -86,7 +87,7 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 		Dir: filepath.Join(l.dir, fmt.Sprint("seed-", seed)), Binary: l.binary, BasePort: l.basePort + slot*portsPerCluster,
 		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: faults, Only: l.only,
 		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving && !l.restore, Moving: moving,
-		SmallCaches: seed%2 == 1, SmallSegments: seed%5 < 2, DirectReads: seed%4 == 3, Restore: l.restore, Archive: l.archive,
+		SmallCaches: seed%2 == 1, SmallSegments: seed%5 < 2, DirectReads: seed%4 == 3, Restore: l.restore, Direct: l.direct, Archive: l.archive,
 		SplitInto: l.splitInto, Gap: l.gap, Region: l.region,
 	}
 }
@@ -94,6 +95,9 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 func (l *longForm) run(ctx context.Context) (err error) {
 	if l.faults < 1 || l.perRound < 1 || l.parallel < 1 {
 		return errors.New("--faults, --per-round and --parallel must be at least 1")
+	}
+	if l.direct && !l.restore {
+		return errors.New("--direct goes with --restore")
 	}
 	if (l.gap || l.region) && suite.ChangesMembers(l.only) {
 		return errors.New("--gap and --region do not go with faults that change the members")

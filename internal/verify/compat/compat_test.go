@@ -134,6 +134,15 @@ func checkArchive(t *testing.T, archive string) {
 		s.wantAsWritten(n)
 		s.carryOn(n)
 	})
+	with("the backup, loaded by each node", time.Minute, func(t *testing.T, dir string, n *notes) {
+		restored := t.TempDir()
+		layout, token, err := must(backup.Open(t.Context(), backups(dir), 0, n.Key)).RestoreDirect(node.InitOptions{Dir: restored, Nodes: members()}, filepath.Join(dir, backupDir))
+		check(err)
+		s := start(t, restored, token, store.Options{})
+		s.seam = layout.Seam
+		s.wantAsWritten(n)
+		s.wantRepeatsRecognized(n)
+	})
 	for name, groups := range map[string]int{"the backup": 0, "the backup in more groups": 14} {
 		with(name, time.Minute, func(t *testing.T, dir string, n *notes) {
 			s := restore(t, must(backup.Open(t.Context(), backups(dir), 0, n.Key)), groups)

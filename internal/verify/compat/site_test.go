@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simnet"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
@@ -68,7 +69,7 @@ func launch(t *testing.T, token string, tune func(i int, o *node.Options)) *site
 	for i, member := range members() {
 		stack := network.Boot(simnet.Host(fmt.Sprint("127.0.0.", i+1)))
 		options := node.Options{
-			MarkFS: vfs.NewMem(), MarkDir: "/", Listen: stack.Listen, Dial: stack.Dial, Crash: crashed, Upgrade: true,
+			MarkFS: vfs.NewMem(), MarkDir: "/", Listen: stack.Listen, Dial: stack.Dial, Crash: crashed, Upgrade: true, Fetch: backup.Fetch,
 			CacheBytes: cacheBytes, LogFileBytes: 256 << 10, StopNotice: new(time.Duration(0)),
 			// A node mends damage from its peers, which must not pass for having read its own files.
 			Log: slog.New(slog.NewTextHandler(complaints{t}, &slog.HandlerOptions{Level: slog.LevelWarn})),

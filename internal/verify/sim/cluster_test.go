@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simnet"
@@ -83,6 +84,8 @@ type world struct {
 	diary    diary
 	// closedPorts has the addresses that nodes cannot dial.
 	closedPorts sync.Map
+	// place is what nodes find at backupPlace.
+	place shelf.Shelf
 }
 
 var bubbles int

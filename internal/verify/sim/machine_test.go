@@ -16,6 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
+	"github.com/harbor-mutual/recant/internal/tools/backup"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simnet"
 )
@@ -97,7 +98,12 @@ func (m *machine) launch(excused bool) {
 		options.CPUTime = func() time.Duration { return time.Since(w.began) / 100 }
 	}
 	options.BatchesWaited = func() time.Duration { return time.Duration(m.waited.Load()) }
-	options.OpenShelf = func(string) (shelf.Shelf, error) { return m.vault.Load(), nil }
+	options.Fetch, options.OpenShelf = backup.Fetch, func(location string) (shelf.Shelf, error) {
+		if location == backupPlace {
+			return w.place, nil
+		}
+		return m.vault.Load(), nil
+	}
 	options.FS, options.MarkFS = m.disk.Mount()
 	m.process.Store(p)
 	go func() {

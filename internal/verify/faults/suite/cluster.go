@@ -63,7 +63,7 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 	if o.DirectReads {
 		options.NodeArgs = append(options.NodeArgs, "--store-memory=1")
 	}
-	if o.Archive || o.SmallSegments {
+	if o.Archive || o.SmallSegments || o.Direct {
 		options.NodeArgs = append(options.NodeArgs, fmt.Sprint("--store-segment=", archiveSegmentBytes))
 	}
 	if o.Mix.Flood > 0 { // with all of a large machine's cores, no batch would wait

@@ -26,6 +26,7 @@ import (
 const (
 	// RestoredDir is where a round with Restore has its second cluster.
 	RestoredDir = "restored"
+	backupsDir  = "backups"
 
 	backupPause = 2 * time.Second
 	// The first cluster's traffic stops while a rollback's start or resumption is withheld, if one comes in time.
@@ -43,14 +44,19 @@ func (r *round) playWithBackups(ctx context.Context) []history.Window {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for backingUp.Err() == nil {
-			_, _ = r.takeBackup(backingUp, func(*client.Client) {}) // a fault may well stop one, and the log says so
+		for n := 0; backingUp.Err() == nil; n++ {
+			_, _ = r.takeBackup(backingUp, r.options.Direct && n%2 == 0, func(*client.Client) {}) // a fault may well stop one, and the log says so
 			wait.Sleep(backingUp, backupPause)
 		}
 	}()
 	windows := r.playAll(ctx)
 	stop()
 	<-done
+	if r.options.Direct && !r.imaged && ctx.Err() == nil { // the faults have stopped them all
+		if _, err := r.takeBackup(ctx, true, func(*client.Client) {}); err != nil {
+			r.incidentf("no images, with no fault: %v", err)
+		}
+	}
 
 	name := []string{workload.StepStart, workload.StepStart, workload.StepResume}[r.options.Seed%3]
 	r.withheld, _ = r.awaitStep(name, withholdPatience, withholdTime)
@@ -73,10 +79,10 @@ func (r *round) release(ctx context.Context, c *client.Client, lag time.Duration
 }
 
 func (r *round) backups() (shelf.Shelf, error) {
-	return shelf.Open(filepath.Join(r.options.Dir, "backups"), shelf.S3Config{})
+	return shelf.Open(filepath.Join(r.options.Dir, backupsDir), shelf.S3Config{})
 }
 
-func (r *round) takeBackup(ctx context.Context, meanwhile func(*client.Client)) (b *backup.Backup, err error) {
+func (r *round) takeBackup(ctx context.Context, images bool, meanwhile func(*client.Client)) (b *backup.Backup, err error) {
 	defer func() {
 		if err != nil {
 			r.logf("(no backup: %v)", err)
@@ -102,14 +108,19 @@ func (r *round) takeBackup(ctx context.Context, meanwhile func(*client.Client)) 
 	var other sync.WaitGroup
 	defer other.Wait()
 	other.Go(func() { meanwhile(c) })
-	return backup.Take(ctx, c.Backups(), place, false, new(backup.Progress))
+	if b, err = backup.Take(ctx, c.Backups(), place, false, new(backup.Progress)); err != nil || !images {
+		return b, err
+	}
+	b, err = backup.TakeImages(ctx, c.Backups(), b, true, new(backup.Progress))
+	r.imaged = r.imaged || err == nil
+	return b, err
 }
 
 // restore replaces the rig by one with more groups, which is prepared from an earlier backup and finished from a last one.
 func (r *round) restore(ctx context.Context) (none workload.Successor, _ error) {
 	random := rand.New(rand.NewPCG(r.options.Seed, 1))
 	lag := earliestRelease + time.Duration(random.Int64N(int64(releaseSpread)))
-	last, err := r.takeBackup(ctx, func(c *client.Client) { r.release(ctx, c, lag) })
+	last, err := r.takeBackup(ctx, false, func(c *client.Client) { r.release(ctx, c, lag) })
 	if err = errors.Join(err, r.findCrashes()); err != nil {
 		return none, err
 	}
@@ -118,7 +129,7 @@ func (r *round) restore(ctx context.Context) (none workload.Successor, _ error) 
 		return none, err
 	}
 	options := local.Options{Dir: filepath.Join(r.options.Dir, RestoredDir), Groups: len(r.layout.Groups) * pick(random, 2, 3, 4)}
-	if last.Checkpoint.Ranges != nil { // groups that come of splits are restored as they are
+	if last.Checkpoint.Ranges != nil || r.options.Direct { // groups that come of splits are restored as they are
 		options.Groups = len(last.Groups)
 	}
 	if len(earlier.Groups) != len(last.Groups) {
@@ -126,6 +137,13 @@ func (r *round) restore(ctx context.Context) (none workload.Successor, _ error) 
 	}
 	r.askedGroups = max(r.askedGroups, options.Groups*min(r.options.SplitInto, 1))
 	options.Init = func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
+		if r.options.Direct {
+			place, err := filepath.Abs(filepath.Join(r.options.Dir, backupsDir))
+			if images, _ := last.Imaged(); err != nil || images == 0 {
+				return nil, "", errors.Join(err, errors.New("the last backup has no images"))
+			}
+			return last.RestoreDirect(o, place)
+		}
 		if err := earlier.Prepare(ctx, o, new(backup.Progress)); err != nil {
 			return nil, "", fmt.Errorf("preparing from the backup %v: %w", earlier.Cut(), err)
 		}

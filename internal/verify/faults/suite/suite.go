@@ -67,6 +67,8 @@ type Options struct {
 	// Restore takes backups during the faults. It then restores the last into more groups, in the midst of
 	// a rollback, and injects as many faults again. It does not go with SmallDisks.
 	Restore bool
+	// Direct, with Restore, gives some of the backups images, and has the nodes load the last into as many groups. It implies SmallSegments.
+	Direct bool
 	// Gap ends the faults by destroying all disks but one that has fallen behind. It then recovers the cluster, and
 	// injects as many faults again. Every node must have every shard, and it does not go with Restore.
 	Gap bool
@@ -133,6 +135,8 @@ type round struct {
 	safe     time.Time
 	// wanted is the step at which the next fault is aimed, if any.
 	wanted atomic.Pointer[wantedStep]
+	// imaged says that some backup has been given images.
+	imaged bool
 }
 
 type wantedStep struct {

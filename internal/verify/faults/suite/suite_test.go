@@ -50,6 +50,11 @@ func TestShortFormAcrossARestore(t *testing.T) {
 	play(t, suite.Options{Restore: true, SmallCaches: true, DirectReads: true, Script: []string{"isolation", "power loss"}})
 }
 
+func TestShortFormAcrossADirectRestore(t *testing.T) {
+	slow.Test(t)
+	play(t, suite.Options{Restore: true, Direct: true, Archive: true, SmallCaches: true, Script: []string{"emptied disk"}})
+}
+
 func TestShortFormWithAnArchive(t *testing.T) {
 	slow.Test(t)
 	play(t, suite.Options{Archive: true, SmallCaches: true, Script: []string{"power loss", "emptied disk"}})

@@ -80,6 +80,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [archive-limits](archive-limits.md) | The archive on a short disk, over a slow link, and for an emptied node |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
+| [direct-restore](direct-restore.md) | A restore whose time follows the live data |
 | [more-groups](more-groups.md) | Dividing groups in a restore |
 | **Audit and undo** | |
 | [audit-pages](audit-pages.md) | The cost of an exported row, the rounds for a page, and fetching pages ahead |

@@ -78,4 +78,3 @@ An outage of an hour was not run. The simulation has one of 100 s, with the log 
 
 - While it fetches copies, the standby has no common moment, and refuses to take over. It could go on from each group's own end, as a recovery does, at the price of torn transactions.
 - A standby that misses the end of a parent's log copies each heir whole.
-- The restore still passes through one machine. A mirror's short copy and its healing are the path that a restore by each node would take, with a backup as the source.

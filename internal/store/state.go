@@ -59,6 +59,7 @@ var (
 		Name: "control", Table: Control,
 		Split: NeverSplit, Backup: LeftOut, Restore: Empty, Recovery: BegunAnew,
 	})
+	// ArchiveState is made from the image, in a restore that starts from one.
 	ArchiveState = declare(State{
 		Name: "archive", Table: Archive, divide: divideArchive,
 		Split: Divided, Backup: LeftOut, Restore: Empty, Recovery: WithTheLog,

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -20,7 +22,7 @@ import (
 // those of any restore do.
 
 // RestoreDirect is node.Init for a cluster whose nodes load the backup themselves. place is where they find it.
-func (b *Backup) RestoreDirect(o node.InitOptions, place string) (_ *cluster.Layout, token string, err error) {
+func (b *Backup) RestoreDirect(ctx context.Context, o node.InitOptions, place string) (_ *cluster.Layout, token string, err error) {
 	if o.Groups != 0 && o.Groups != len(b.Groups) {
 		return nil, "", recantpb.Invalidf("a direct restore keeps the backup's %d groups; they split as the cluster grows, or with `recant cluster set --least-groups`", len(b.Groups))
 	}
@@ -29,10 +31,14 @@ func (b *Backup) RestoreDirect(o node.InitOptions, place string) (_ *cluster.Lay
 		return nil, "", err
 	}
 	o.Fetch = &node.BackupOrder{Place: place, Backup: b.Cut().String(), Key: b.Key()}
+	listed := newListing(b.shelf)
 	for g := range b.Groups {
-		if b.Groups[g].Image != nil {
+		if m := b.Groups[g].Image; m != nil {
 			if _, err := b.openImage(g); err != nil {
 				return nil, "", err
+			}
+			if whole, err := listed.hasPieces(ctx, m); !whole {
+				return nil, "", cmp.Or(err, fmt.Errorf("the place lacks a part of %s; restore another backup, or this one without --direct", strings.Join(b.ImageFolders(), " or ")))
 			}
 			o.Archive = cluster.RestoredFrom(place)
 		}

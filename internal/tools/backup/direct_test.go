@@ -67,7 +67,7 @@ func (s *site) takeImages(to shelf.Shelf) (*backup.Backup, *backup.Progress) {
 func direct(t *testing.T, b *backup.Backup, place string, nodes int, tune ...func(*node.Options)) *site {
 	return startWith(t, nodes, func(_ vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
 		o.Groups = 0
-		return b.RestoreDirect(o, place)
+		return b.RestoreDirect(t.Context(), o, place)
 	}, append(tune, smallSegments)...)
 }
 
@@ -218,7 +218,7 @@ func newFetcher(t *testing.T, b *backup.Backup, place string, nodes int) *fetche
 		o.Nodes = append(o.Nodes, cluster.Node{Name: fmt.Sprint("n", i+1), HTTP: host + ":1", GRPC: host + ":2", Peer: host + ":3"})
 	}
 	var err error
-	if f.layout, _, err = b.RestoreDirect(o, place); err != nil {
+	if f.layout, _, err = b.RestoreDirect(t.Context(), o, place); err != nil {
 		t.Fatal(err)
 	}
 	return f

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -144,3 +145,31 @@ func (b *Backup) ImageFolders() (folders []string) {
 }
 
 func sectionOf(name string) string { return name[:strings.LastIndexByte(name, '/')] }
+
+// listing lists each section of a shelf once.
+type listing struct {
+	shelf    shelf.Shelf
+	sections map[string]map[string]int64
+}
+
+func newListing(s shelf.Shelf) listing { return listing{s, map[string]map[string]int64{}} }
+
+func (l listing) has(ctx context.Context, name string, size int64) (_ bool, err error) {
+	section := sectionOf(name)
+	if l.sections[section] == nil {
+		if l.sections[section], err = l.shelf.List(ctx, section); err != nil {
+			return false, err
+		}
+	}
+	return l.sections[section][name] == size, nil
+}
+
+// hasPieces looks for an image's copy and kits.
+func (l listing) hasPieces(ctx context.Context, m *image) (bool, error) {
+	for _, p := range slices.Concat(m.Copy, m.Kits) {
+		if has, err := l.has(ctx, p.name(), p.Bytes); !has {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -27,7 +27,7 @@ const (
 // imager is one run of TakeImages.
 type imager struct {
 	*taker
-	listed map[string]map[string]int64
+	listed listing
 }
 
 // TakeImages follows Take. If they are due, it stores new images, and then adds a backup that lists them. Otherwise it returns b.
@@ -41,7 +41,7 @@ func TakeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, 
 		}
 		return b, nil
 	}
-	m := &imager{taker: &taker{Backup: b, cluster: cluster, progress: progress, encoder: newEncoder()}, listed: map[string]map[string]int64{}}
+	m := &imager{taker: &taker{Backup: b, cluster: cluster, progress: progress, encoder: newEncoder()}, listed: newListing(b.shelf)}
 	images, newer := b.Imaged()
 	due, begun := force || newer > max(images, leastWorthImages), make([]*imageSoFar, len(b.Groups))
 	for g := range b.Groups {
@@ -85,28 +85,12 @@ func (m *imager) survey(ctx context.Context, g int) (_ *imageSoFar, whole bool, 
 		return nil, false, err
 	}
 	for _, bundle := range bundles {
-		if has, err := m.has(ctx, bundle.Name(), bundle.Bytes()); !has {
+		if has, err := m.listed.has(ctx, bundle.Name(), bundle.Bytes()); !has {
 			return &imageSoFar{}, false, err
 		}
 	}
-	begun := &imageSoFar{last.Signed, bundles}
-	for _, p := range slices.Concat(last.Copy, last.Kits) {
-		if has, err := m.has(ctx, p.name(), p.Bytes); !has {
-			return begun, false, err
-		}
-	}
-	return begun, true, nil
-}
-
-// has goes by the first listing of an object's section.
-func (m *imager) has(ctx context.Context, name string, size int64) (_ bool, err error) {
-	section := sectionOf(name)
-	if m.listed[section] == nil {
-		if m.listed[section], err = m.shelf.List(ctx, section); err != nil {
-			return false, err
-		}
-	}
-	return m.listed[section][name] == size, nil
+	whole, err = m.listed.hasPieces(ctx, last)
+	return &imageSoFar{last.Signed, bundles}, whole, err
 }
 
 // copyImage begins again, after the bundles that it has, when the node that makes the image is lost.
@@ -194,7 +178,7 @@ func (f *freshImages) adopt(ctx context.Context, t *taker) error {
 	if !ok || !slices.Equal(f.of.Gaps, t.Checkpoint.Gaps) {
 		return errors.New("a recovery has overtaken the images")
 	}
-	m := &imager{taker: t, listed: map[string]map[string]int64{}}
+	m := &imager{taker: t, listed: newListing(t.shelf)}
 	for g, ancestor := range ancestors {
 		t.Groups[g].Image = f.images[ancestor]
 		signed, err := t.openImage(g)

@@ -98,11 +98,13 @@ type backupForm struct {
 	Changes uint64 `json:"changes"`
 	Bytes   int64  `json:"bytes"`
 	Final   bool   `json:"final,omitzero"`
+	// Images has the folders of the place that hold them.
+	Images []string `json:"images,omitempty"`
 }
 
 func formOfBackup(b *backup.Backup) backupForm {
 	changes, bytes := b.Size()
-	return backupForm{b.Cut().String(), timeText(uint64(b.Cut())), b.Checkpoint.Cluster, b.Key(), changes, bytes, b.Final()}
+	return backupForm{b.Cut().String(), timeText(uint64(b.Cut())), b.Checkpoint.Cluster, b.Key(), changes, bytes, b.Final(), b.ImageFolders()}
 }
 
 func (f backupForm) String() string {

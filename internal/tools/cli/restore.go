@@ -89,7 +89,7 @@ With --node it makes a folder to copy to each machine, as "recant init" does. Ke
 		replicas, seam := 0, cluster.Seam{}
 		restore := func(_ vfs.FS, o node.InitOptions) (layout *cluster.Layout, token string, err error) {
 			if *direct {
-				layout, token, err = b.RestoreDirect(o, place)
+				layout, token, err = b.RestoreDirect(ctx, o, place)
 			} else {
 				_, err = a.counting("Restored", func(progress *backup.Progress) error {
 					layout, token, err = b.Restore(ctx, o, progress)

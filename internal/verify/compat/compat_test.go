@@ -136,7 +136,7 @@ func checkArchive(t *testing.T, archive string) {
 	})
 	with("the backup, loaded by each node", time.Minute, func(t *testing.T, dir string, n *notes) {
 		restored := t.TempDir()
-		layout, token, err := must(backup.Open(t.Context(), backups(dir), 0, n.Key)).RestoreDirect(node.InitOptions{Dir: restored, Nodes: members()}, filepath.Join(dir, backupDir))
+		layout, token, err := must(backup.Open(t.Context(), backups(dir), 0, n.Key)).RestoreDirect(t.Context(), node.InitOptions{Dir: restored, Nodes: members()}, filepath.Join(dir, backupDir))
 		check(err)
 		s := start(t, restored, token, store.Options{})
 		s.seam = layout.Seam

@@ -70,7 +70,7 @@ func (s *scenario) restoreDirectly(taken *backup.Backup, place shelf.Shelf, rng 
 		options.Nodes = append(options.Nodes, cluster.Node{Name: was.Name, HTTP: was.HTTP, GRPC: was.GRPC, Peer: was.Peer})
 	}
 	var err error
-	s.layout, s.token, err = taken.RestoreDirect(options, backupPlace)
+	s.layout, s.token, err = taken.RestoreDirect(s.t.Context(), options, backupPlace)
 	s.must(err)
 	s.place = farPlace{place, s.t}
 	for _, m := range s.machines {

@@ -142,7 +142,7 @@ func (r *round) restore(ctx context.Context) (none workload.Successor, _ error) 
 			if images, _ := last.Imaged(); err != nil || images == 0 {
 				return nil, "", errors.Join(err, errors.New("the last backup has no images"))
 			}
-			return last.RestoreDirect(o, place)
+			return last.RestoreDirect(ctx, o, place)
 		}
 		if err := earlier.Prepare(ctx, o, new(backup.Progress)); err != nil {
 			return nil, "", fmt.Errorf("preparing from the backup %v: %w", earlier.Cut(), err)

@@ -22,6 +22,9 @@ func (a *Archiver) scrub(ctx context.Context, job archive.Job, r *replica.Replic
 	if r.LeadTerm() == 0 {
 		return false, nil
 	}
+	if uncopied, err := store.Uncopied(r.Store()); err != nil || uncopied > 0 && !a.host.Layout().Archive.Off { // the copying reads them all
+		return false, err
+	}
 	if time.Since(p.rechecked) >= a.pause() {
 		found, err := r.Store().RecheckArchive(ctx, job)
 		p.rechecked = time.Now()

@@ -58,10 +58,9 @@ func (s *site) runJobs(firstJob, jobs int) {
 	}
 }
 
-func (s *site) takeImages(to shelf.Shelf) (*backup.Backup, *backup.Progress) {
+func (s *site) takeImages(to shelf.Shelf) *backup.Backup {
 	b, _ := s.take(to)
-	sent := &backup.Progress{}
-	return must(backup.TakeImages(s.t.Context(), s.Backups(), b, true, sent)), sent
+	return must(backup.TakeImages(s.t.Context(), s.Backups(), b, true, &backup.Progress{}))
 }
 
 func direct(t *testing.T, b *backup.Backup, place string, nodes int, tune ...func(*node.Options)) *site {
@@ -91,7 +90,8 @@ func (s *site) uncopied() (total float64) {
 		return status.ShardsAvailable == status.Shards
 	})
 	for _, n := range s.Layout.Nodes {
-		reply := must(http.Get(n.URL() + "/metrics"))
+		reply, err := http.Get(n.URL() + "/metrics")
+		must(0, err)
 		_, rest, _ := strings.Cut(string(must(io.ReadAll(reply.Body))), "\nrecant_archive_uncopied_bytes ")
 		var own float64
 		must(fmt.Sscan(rest, &own))
@@ -198,7 +198,7 @@ func TestADirectRestoreServesFromThePlaceUntilItsArchiveHasAll(t *testing.T) {
 		t.Error("the reverts are lost")
 	}
 	again := t.TempDir()
-	second, _ := restored.takeImages(folderShelf(again))
+	second := restored.takeImages(folderShelf(again))
 	direct(t, second, again, 1).wantCopyOf(restored, second)
 }
 
@@ -330,14 +330,14 @@ func TestNothingDamagedOrForgedIsLoaded(t *testing.T) {
 	original, ctx, place := startWith(t, 1, withGroups(2), smallSegments), t.Context(), t.TempDir()
 	to := folderShelf(place)
 	original.runJobs(0, 2)
-	older, _ := original.takeImages(to)
+	older := original.takeImages(to)
 	original.runJobs(2, 1)
-	b, _ := original.takeImages(to)
+	b := original.takeImages(to)
 	original.runJobs(3, 1)
-	later, _ := original.takeImages(to)
+	later := original.takeImages(to)
 	stranger := startWith(t, 1, withGroups(2), smallSegments)
 	stranger.runJobs(0, 1)
-	foreign, _ := stranger.takeImages(folderShelf(t.TempDir()))
+	foreign := stranger.takeImages(folderShelf(t.TempDir()))
 
 	wantRefused := func(t *testing.T, f *fetcher, want string) {
 		_, err := f.fetch(0, allReads)
@@ -374,13 +374,15 @@ func TestNothingDamagedOrForgedIsLoaded(t *testing.T) {
 		must(f.fetch(0, allReads))
 	})
 	t.Run("what the place has lost is sent again", func(t *testing.T) {
-		for _, lost := range []string{"bundles/*/*", later.ImageFolders()[0] + "/*"} {
+		for _, lost := range []string{"bundles/*/*", "images/*/*"} {
 			newest, _ := original.take(to)
-			if lost[0] == 'i' {
-				lost = newest.ImageFolders()[0] + "/*"
+			paths := glob(place, lost)
+			must(0, os.Remove(paths[len(paths)-1]))
+			if mended := must(backup.TakeImages(ctx, original.Backups(), newest, false, &backup.Progress{})); mended == newest {
+				t.Errorf("no images were due without one of %s", lost)
+			} else if err := mended.Check(ctx, &backup.Progress{}); err != nil {
+				t.Error(err)
 			}
-			must(0, os.Remove(glob(place, lost)[0]))
-			must(0, must(backup.TakeImages(ctx, original.Backups(), newest, false, &backup.Progress{})).Check(ctx, &backup.Progress{}))
 		}
 	})
 }
@@ -389,7 +391,7 @@ func TestABadBundleIsNeverServedAndHoldsUpNoOther(t *testing.T) {
 	slow.Test(t)
 	original, ctx, place, archive := startWith(t, 1, withGroups(1), smallSegments), t.Context(), t.TempDir(), t.TempDir()
 	original.runJobs(0, 4)
-	b, _ := original.takeImages(folderShelf(place))
+	b := original.takeImages(folderShelf(place))
 	bundles := glob(place, "bundles/*/*")
 	undo := flipByte(bundles[0])
 	if err := b.Check(ctx, &backup.Progress{}); err == nil || !strings.Contains(err.Error(), filepath.Base(bundles[0])) {

@@ -52,7 +52,7 @@ func TestShortFormAcrossARestore(t *testing.T) {
 
 func TestShortFormAcrossADirectRestore(t *testing.T) {
 	slow.Test(t)
-	play(t, suite.Options{Restore: true, Direct: true, Archive: true, SmallCaches: true, Script: []string{"emptied disk"}})
+	play(t, suite.Options{Restore: true, Direct: true, Archive: true, SmallCaches: true, Script: []string{"kill", "emptied disk"}})
 }
 
 func TestShortFormWithAnArchive(t *testing.T) {

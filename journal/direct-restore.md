@@ -1,0 +1,1 @@
+# A restore whose time follows the live data

@@ -1,1 +1,39 @@
 # A restore whose time follows the live data
+
+## The problem
+
+A restore applied every change to every replica, on one machine, at about 240,000 changes a second. By arithmetic Harbor's first year would take 77 days, and 885 TB on a cluster of 168.
+Wanted: ten times the history in at most 1.5 times the time, disks of a fifth of the history, and no machine that passes more than its share.
+
+**The roofline.** A node cannot serve without its heads, its current values and the segments that it appends to. So the least is to fetch, hash and write those once.
+
+## Options
+
+Only the choices were built. The others were weighed by reading the code.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Where old history is read | From the pieces; from bundles beside them | Bundles. A piece is 32 MiB under one hash, with no index, so each look-up would fetch all of one. With bundles the restored store is simply one whose history has been evicted, and no reader changed. The price is that the place holds history twice |
+| Who makes an image | The command, in a store of its own; a replica | A replica. The command would need no new call, but the cluster could not sign what it has not seen, and the command would need room for a group's live state |
+| Of what moment | The cut; any earlier one | Earlier. A cut falls inside an entry, and columns cannot be pinned there. An image has only what follows from history, so the pieces lead from it to any later cut, as they do from a prepared restore, and the rows are the cut's own. A parent's image so serves its heirs too |
+| How often | With each backup; by size | Once the history since is as large as the images. They then cost at most as much as history, and a restore loads at most twice their size. At a quarter, a restore would be quicker at worst, and images would be four fifths of all that is sent |
+| When the nodes load | While they serve, as in healing; before they open the store | Before. Healing asks peers, and here none has anything. Replicas that load the same entries start level, so Raft, the doubt of old disks and the gap are as in any restore |
+| Where the order is kept | A file beside the data; the identity | The identity. Three folders whose copy had lost that file would have formed an empty cluster |
+| Kits | The source's parts; built for the heads | Built, as for a healing peer. A source with no archive has no floor, and one with an archive has garbage in its parts |
+
+**Signatures.** Each new image would have had to hash all old segments again. Instead the cluster signs a running hash of the bundles' descriptions, and is given that statement back. It checks that its own history
+passes through the statement's place, and goes on. The same statement lets an image that broke off go on at another replica. It names the image's shards, since two heirs have the same chain until one takes a write.
+
+**The place is the last of the archive's locations.** A moved archive was already read that way. It is never written to, and cannot be set as the archive.
+
+**The copy** is each leader's. A bad bundle keeps its row from passing, so the alert stays, while a place in memory goes on with the others. The last step waits until every voter sees the archive's marker, or one with
+an unshared folder would go on reading the backup unnoticed. Afterwards the scrub no longer counts what the place has, but puts a lost bundle back from it.
+
+## What is left
+
+- The rows of the chain and the index are in the copy, at up to 2.5 bytes a change, or 0.4 from a cluster with an archive. They could be fetched after the start, as a healing replica's are.
+- A node that is killed begins a group's copy again, though not its kits.
+- Nothing checks an image against the chain until a restored cluster is verified. `backup check` could, with a store of its own.
+- Heirs each read the bundles that they share when the first images are taken, and each counts them as uncopied.
+- A backup still passes through one machine. With bundles in the place, its pieces could go.
+- The index of reads is not in an image, so the first summary or trace of old history builds it from the place.

@@ -30,9 +30,10 @@ func TestAFeedsPartsAddUpAcrossSplits(t *testing.T) {
 			}
 		}
 		for round := range 12 {
-			if round == 2 {
+			switch round {
+			case 2:
 				s.splitInto(8)
-			} else if round == 10 {
+			case 10:
 				s.awaitGroups(8)
 			}
 			var keys []string

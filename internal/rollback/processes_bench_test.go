@@ -235,6 +235,38 @@ func BenchmarkScansOnProcesses(b *testing.B) {
 	}
 }
 
+// BenchmarkMarksOnProcesses times a plan that marks, until a thousand of its targets, evenly spread, all have their marks.
+func BenchmarkMarksOnProcesses(b *testing.B) {
+	p := startProcesses(b)
+	key := func(i int) string { return fmt.Sprintf("policy/%010d", i) }
+	p.write(b, *size, 1, func(i int) client.Write { return creation(key(i), i) })
+	p.write(b, *size, 1, func(i int) client.Write { return patchBy("job", key(i)) })
+	sample := &recantpb.GetRequest{}
+	for i := range 1000 {
+		sample.Keys = append(sample.Keys, key(i**size/1000))
+	}
+	for range 3 {
+		b.Run("plan", func(b *testing.B) {
+			began := time.Now()
+			plan, err := p.CreateRollback(b.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "job"}, DryRun: true, Mark: true})
+			must(b, err)
+			_, err = p.WaitRollback(b.Context(), plan.GetId(), nil)
+			must(b, err)
+			read, err := p.Service().Get(b.Context(), sample)
+			must(b, err)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(time.Since(began).Seconds(), "s")
+			for _, r := range read.GetRecords() {
+				if !slices.Contains(r.GetOpenConflicts(), plan.GetId()) {
+					b.Fatalf("%v has no mark", r)
+				}
+			}
+			_, err = p.ControlRollback(b.Context(), plan.GetId(), recantpb.RollbackAction_ROLLBACK_ACTION_CANCEL)
+			must(b, err)
+		})
+	}
+}
+
 // BenchmarkListOnProcesses reads a whole conflict list through each interface, and again while a sixth of the nodes are stopped for 100 ms in every 120.
 // Half of the conflicts are edited, and half derived.
 func BenchmarkListOnProcesses(b *testing.B) {

@@ -8,6 +8,7 @@
 package fieldtaint
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -20,7 +21,7 @@ import (
 
 // History is a store.Group.
 type History interface {
-	RecordIn(keep store.Keep, key string, asOf hlc.Timestamp) (store.Record, error)
+	Value(version hlc.Timestamp) ([]byte, error)
 	VersionAt(key string, asOf hlc.Timestamp) (hlc.Timestamp, error)
 	KeyVersions(key string, span store.Range) iter.Seq2[store.KeyVersion, error]
 	ChangeWithoutReads(version hlc.Timestamp) (*change.Change, error)
@@ -28,6 +29,9 @@ type History interface {
 
 // Spell is the versions of a key from a tainted one up to, but not including, its next clean one, or hlc.Max.
 type Spell struct{ From, Until hlc.Timestamp }
+
+// Made is a version. Lookups go by commit times, and spells by versions.
+type Made struct{ Version, Commit hlc.Timestamp }
 
 // Judge remembers what it has read of one group's history. The zero Judge is ready for use.
 type Judge struct {
@@ -49,6 +53,9 @@ type Case struct {
 	Lookups []change.Scan
 	// Keys yields, in order, at least those under the prefix that are tainted at any of the moments, each with all its spells.
 	Keys iter.Seq2[string, []Spell]
+	// Known, if set, is for Places. It may spare it the reading of all but values, for a key that has one spell. It returns the
+	// version before that, and the later ones up to the end of the spell or the last moment. With none of those, history is read.
+	Known func(key string) (before hlc.Timestamp, later []Made)
 	// Excused, if set, reports whether a key does not count for one of the lookups.
 	Excused func(lookup int, key string) bool
 	// Pace is called for each piece of work, and its error ends the case.
@@ -103,9 +110,19 @@ func Places(c Case, field string, latest hlc.Timestamp, visit func(sortKey strin
 	if err != nil {
 		return err
 	}
+	var t trail
 	for key, spells := range c.Keys {
-		var t trail
-		if err := t.extend(c, key, path, spells[0].From, latest); err != nil {
+		var before hlc.Timestamp
+		var later []Made
+		if c.Known != nil && len(spells) == 1 {
+			before, later = c.Known(key)
+		}
+		if t = (trail{steps: t.steps[:0], moves: t.moves[:0]}); len(later) > 0 {
+			err = t.fill(c, path, before, later, spells[0].Until)
+		} else {
+			err = t.extend(c, key, path, spells[0].From, latest)
+		}
+		if err != nil {
 			return err
 		}
 		for _, s := range spells {
@@ -127,27 +144,59 @@ type trail struct {
 }
 
 type step struct {
-	// Lookups go by commit times, and spells by versions.
 	version, commit hlc.Timestamp
 	sortKey         string
 }
 
+func (c Case) sortKeyAt(version hlc.Timestamp, path []string) (string, error) {
+	value, err := c.History.Value(version)
+	if value == nil {
+		return "", err
+	}
+	return string(jsondoc.AppendSortKey(nil, jsondoc.FieldAt(value, path))), err
+}
+
+// begin takes the version before the first taint, which may be zero.
+func (t *trail) begin(c Case, path []string, before, firstTainted hlc.Timestamp) error {
+	sortKey, err := c.sortKeyAt(before, path)
+	*t = trail{steps: append(slices.Grow(t.steps[:0], 2), step{version: firstTainted - 1, sortKey: sortKey}), moves: t.moves[:0]}
+	return err
+}
+
+func (t *trail) add(made Made, sortKey string) {
+	if last := t.steps[len(t.steps)-1]; sortKey == last.sortKey {
+		sortKey = last.sortKey // they share its memory
+	} else {
+		t.moves = append(t.moves, int32(len(t.steps)))
+	}
+	t.steps = append(t.steps, step{made.Version, made.Commit, sortKey})
+}
+
+// fill is extend for one spell, whose versions are known. Reverts and resolves in a first spell give no other place, nor does its end.
+func (t *trail) fill(c Case, path []string, before hlc.Timestamp, later []Made, end hlc.Timestamp) error {
+	err := t.begin(c, path, before, later[0].Version)
+	for i := 0; i < len(later) && err == nil; i++ {
+		var sortKey string
+		if later[i].Version < end {
+			sortKey, err = c.sortKeyAt(later[i].Version, path)
+		}
+		t.add(later[i], sortKey)
+		err = cmp.Or(err, c.Pace())
+	}
+	return err
+}
+
 // extend reads on until the trail has every version that was committed by a moment.
 func (t *trail) extend(c Case, key string, path []string, firstTainted, moment hlc.Timestamp) error {
-	sortKeyAt := func(version hlc.Timestamp) (string, error) {
-		record, err := c.History.RecordIn(func(value []byte) []byte { return jsondoc.AppendSortKey([]byte{}, jsondoc.FieldAt(value, path)) }, key, version)
-		return string(record.Value), err
-	}
 	if len(t.steps) < 2 || t.steps[1].version != firstTainted {
-		var clean step
-		version, err := c.History.VersionAt(key, firstTainted-1)
-		if err == nil && version != 0 {
-			clean.sortKey, err = sortKeyAt(version)
+		before, err := c.History.VersionAt(key, firstTainted-1)
+		if err == nil {
+			err = t.begin(c, path, before, firstTainted)
 		}
-		if *t = (trail{steps: append(make([]step, 0, 2), clean)}); err != nil {
+		if err != nil {
+			t.steps = nil
 			return err
 		}
-		t.steps[0].version = firstTainted - 1
 	}
 	last := t.steps[len(t.steps)-1]
 	if last.commit > moment {
@@ -155,26 +204,21 @@ func (t *trail) extend(c Case, key string, path []string, firstTainted, moment h
 	}
 	for later, err := range c.History.KeyVersions(key, store.Range{After: last.version, UpTo: hlc.Max}) {
 		var made *change.Change
-		next := step{version: later.Version}
+		var sortKey string
 		if err == nil {
-			made, err = c.History.ChangeWithoutReads(next.version)
+			made, err = c.History.ChangeWithoutReads(later.Version)
 		}
 		if err == nil {
-			next.sortKey, err = sortKeyAt(next.version)
+			sortKey, err = c.sortKeyAt(later.Version, path)
 		}
 		if err != nil {
 			return err
 		}
-		if next.commit = made.Commit(); next.sortKey == last.sortKey {
-			next.sortKey = last.sortKey // they share its memory
-		} else {
-			t.moves = append(t.moves, int32(len(t.steps)))
-		}
 		if made.Op == change.Revert || made.Op == change.Resolve {
 			t.restores = append(t.restores, int32(len(t.steps)))
 		}
-		t.steps, last = append(t.steps, next), next
-		if err := c.Pace(); err != nil || last.commit > moment {
+		t.add(Made{later.Version, made.Commit()}, sortKey)
+		if err := c.Pace(); err != nil || made.Commit() > moment {
 			return err
 		}
 	}

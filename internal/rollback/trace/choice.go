@@ -94,13 +94,29 @@ func (d *Driver) priceOfSearch() (damage, expected, least int64) {
 // errManyScans ends a window before its scans are judged, as a search would join them for less.
 var errManyScans = errors.New("the window has many scans")
 
-// weighScans takes those of a window as a sample of all that are left up to a time. Nothing else tells how many there are.
-func (d *Driver) weighScans(scans int, window store.Range, upTo hlc.Timestamp) error {
-	if !d.groups.Format.Has(format.JoinedScans) || scans <= max(d.FewScans, 0) {
+// weighScans takes those of a window, if they are many, as a sample of all that are left up to a time. But any may be the first of far more, and
+// would already have each group go through all its tainted keys. So the groups then count the rest, which no other trace pays for.
+func (d *Driver) weighScans(ctx context.Context, scans int, window store.Range, upTo hlc.Timestamp) error {
+	if !d.groups.Format.Has(format.JoinedScans) {
 		return nil
 	}
 	const mostWindows = 1000
-	cost := d.groups.costOfScans(int64(float64(scans) * min(float64(upTo-window.After)/float64(window.UpTo-window.After), mostWindows)))
+	left, few := int64(0), int64(max(d.FewScans, 0))
+	if int64(scans) > few {
+		left = int64(float64(scans) * min(float64(upTo-window.After)/float64(window.UpTo-window.After), mostWindows))
+	}
+	if scans > 0 && window.UpTo < upTo && d.scansCounted < upTo {
+		d.Pacer.Pause()
+		counted, err := d.Cluster.AboutScans(ctx, store.Range{After: window.After, UpTo: upTo})
+		if err != nil {
+			return err
+		}
+		left, d.scansCounted = max(left, counted), upTo
+	}
+	if left <= few {
+		return nil
+	}
+	cost := d.groups.costOfScans(left)
 	if _, _, least := d.priceOfSearch(); cost/2 <= least {
 		return nil
 	}

@@ -206,6 +206,8 @@ func (h *harbor) AboutChanges(_ context.Context, r store.Range) (int64, error) {
 	return int64(r.UpTo - r.After), nil
 }
 
+func (*harbor) AboutScans(context.Context, store.Range) (int64, error) { return 0, nil }
+
 func (h *harbor) now() float64 { return time.Since(h.began).Seconds() }
 
 // sleep lets go of the lock until a time.

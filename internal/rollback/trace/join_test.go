@@ -186,6 +186,22 @@ func TestAWindowWithManyScansGivesWayToASearch(t *testing.T) {
 	}
 }
 
+func TestAWindowWithTheFirstFewOfManyScansGivesWayToASearch(t *testing.T) {
+	const scanners = 4000
+	w := manyScanners(scanners)
+	w.format, w.fewScans = format.Newest, 100
+	w.intercept = func(_ *group, req *pb.StepRequest) {
+		if req.GetDo() == pb.StepRequest_READ {
+			req.ReadBytes = 10 * bytesPerScan
+		} else if len(req.GetScans()) > 0 {
+			t.Fatalf("every group is to judge %d scans", len(req.GetScans()))
+		}
+	}
+	if derived := w.saveThrough(t, 2*scanners).Progress().Derived; derived != scanners {
+		t.Errorf("%d totals are flagged", derived)
+	}
+}
+
 // BenchmarkJoin is the driver's part for Harbor: a million scans of a page each, against the periods of 4.7 million versions.
 func BenchmarkJoin(b *testing.B) {
 	const records, page, batch = 2_000_000_000, 1000, 1_000_000

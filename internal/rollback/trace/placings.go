@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -52,13 +51,15 @@ func (p *placer) noteTaint(key []byte, number uint32) {
 func (s *search) tellPlacings(ctx context.Context, resp *pb.StepResponse, room int) error {
 	for len(s.unplaced) > 0 && len(resp.GetPlacings()) < max(room, 1) {
 		some := s.unplaced[:min(len(s.unplaced), store.PrefetchBatch)]
-		keys := map[string][]fieldtaint.Spell{}
-		for _, k := range some {
-			keys[k.key] = s.spellsOf(k)
+		spells, unknown := make([][]fieldtaint.Spell, len(some)), []string(nil)
+		for i, k := range some {
+			if spells[i] = s.spellsOf(k); len(spells[i]) > 1 {
+				unknown = append(unknown, k.key)
+			}
 		}
-		s.part.Source.PrefetchKeys(slices.Collect(maps.Keys(keys)))
+		s.part.Source.PrefetchKeys(unknown)
 		for number, field := range s.fields {
-			if err := s.placeIn(ctx, resp, number, field, some, keys); err != nil {
+			if err := s.placeIn(ctx, resp, number, field, some, spells); err != nil {
 				return err
 			}
 		}
@@ -87,16 +88,29 @@ func (s *search) spellsOf(k *keyTaint) (spells []fieldtaint.Spell) {
 	return spells
 }
 
-func (s *search) placeIn(ctx context.Context, resp *pb.StepResponse, number int, field *pb.JoinedField, some []*keyTaint, spells map[string][]fieldtaint.Spell) error {
+func (s *search) placeIn(ctx context.Context, resp *pb.StepResponse, number int, field *pb.JoinedField, some []*keyTaint, spells [][]fieldtaint.Spell) error {
 	p, earliest, latest := s.part, hlc.Timestamp(field.GetEarliest()), hlc.Timestamp(field.GetLatest())
 	var places, versions []byte
+	var current int
+	var later []fieldtaint.Made
+	known := func(string) (hlc.Timestamp, []fieldtaint.Made) {
+		first := some[current].events[0]
+		if later = later[:0]; s.list[first].kind.reverts() { // it does not name what it replaced
+			return 0, nil
+		}
+		for number := first; number != 0 && s.list[number].version <= spells[current][0].Until; number = s.replacing(number) {
+			later = append(later, fieldtaint.Made{Version: s.list[number].version, Commit: s.commitOf(number)})
+		}
+		return s.list[first].follows, later
+	}
 	keys := func(yield func(string, []fieldtaint.Spell) bool) {
-		for _, k := range some {
+		for i, k := range some {
+			current = i
 			last := k.events[len(k.events)-1]
 			if !hasPrefix([]byte(k.key), field.GetPrefix()) || s.commitOf(k.events[0]) > latest || s.periodOf(last).until <= earliest {
 				continue
 			}
-			if places, versions = places[:0], versions[:0]; !yield(k.key, spells[k.key]) {
+			if places, versions = places[:0], versions[:0]; !yield(k.key, spells[i]) {
 				return
 			}
 			for _, event := range k.events {
@@ -107,7 +121,7 @@ func (s *search) placeIn(ctx context.Context, resp *pb.StepResponse, number int,
 			}
 		}
 	}
-	c := fieldtaint.Case{History: p.History, Keys: keys, Pace: func() error { return p.Pacer.Step(ctx) }}
+	c := fieldtaint.Case{History: p.History, Keys: keys, Known: known, Pace: func() error { return p.Pacer.Step(ctx) }}
 	return fieldtaint.Places(c, field.GetField(), latest, func(sortKey string, from, until hlc.Timestamp) {
 		places = (&period{from, from, until, []byte(sortKey)}).appendTo(places)
 	})

@@ -244,6 +244,15 @@ func (w *world) Start(context.Context) (hlc.Timestamp, error) { return 1, w.faul
 
 func (w *world) AboutChanges(context.Context, store.Range) (int64, error) { return w.length, w.fault() }
 
+func (w *world) AboutScans(_ context.Context, r store.Range) (scans int64, _ error) {
+	for _, g := range w.groups {
+		for range g.Scanners(r, func() error { return nil }) {
+			scans++
+		}
+	}
+	return scans, nil
+}
+
 // Give misses some entries, if the world has faults.
 func (w *world) Give(_ context.Context, entry *pb.News) {
 	if w.loseOneIn+w.failOneIn == 0 || w.rng.IntN(8) > 0 {

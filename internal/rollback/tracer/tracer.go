@@ -74,6 +74,7 @@ type Tracer struct {
 	unread      *route.Method[*pb.Stamp, *pb.Unread]
 	step, share *route.Method[*pb.StepRequest, *pb.StepResponse]
 	give        *route.Method[*pb.Gift, *pb.StepResponse]
+	countScans  *route.Method[*pb.Range, *pb.Extent]
 	extent      *route.Method[*pb.Range, *pb.Extent]
 	conflict    *route.Method[*pb.ConflictRequest, *pb.ConflictResponse]
 	outcomes    *route.Method[*pb.OutcomesRequest, *pb.OutcomesResponse]
@@ -126,6 +127,7 @@ func New(rt *route.Router, b *budget.Budget, terms *term.Runner, sys *system.Rec
 	s.check = route.Register(rt, "rollback.check", route.Leader, s.handleCheck)
 	s.unread = route.Register(rt, "rollback.unread", route.AnyReplica, handleUnread)
 	s.extent = route.Register(rt, "rollback.extent", route.AnyReplica, handleExtent)
+	s.countScans = route.Register(rt, "rollback.countScans", route.AnyReplica, s.handleCountScans)
 	s.conflict = route.Register(rt, "rollback.conflict", route.Leader, s.handleConflict).ByKeys(route.OneKey)
 	s.outcomes = route.Register(rt, "rollback.outcomes", route.Leader, s.handleOutcomes)
 	s.taint = route.Register(rt, "rollback.taint", route.Leader, s.handleTaint).ByKeys(route.KeysOfRefs)

@@ -226,6 +226,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [One error from the key service ended a backup](bugs/key-service-error-ends-backup.md).
 - [A gateway's 404 was taken for lost history](bugs/gateway-404-called-lost-history.md).
 - [With a node lost every 5 s, an undo can take over twice as long](bugs/lost-nodes-more-than-double-undo.md).
+- [With hundreds of rollbacks at once, marks come late](bugs/many-traces-delay-marks.md).
 - [`if_clean` misses the records of a scan](bugs/if-clean-misses-scans.md).
 - [A paused plan keeps its mark on a record that another rollback has reverted](bugs/paused-plan-keeps-stale-marks.md).
 - [A cancelled pull raced with the loop](bugs/cancelled-pull-races-with-loop.md).

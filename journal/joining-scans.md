@@ -26,6 +26,24 @@ That is 1.4 and 2.1 times the same run's undo with none, and 2.1 and 3.1 times t
 
 With 3 million targets and a million scans, in one run each on a quieter machine, none took 3.6 s, scans 6.4 and **lookups 20.4**. Their searches took 2.6 and 9.8.
 So scans meet the aim, and lookups miss it. The likely cause, not profiled, is that each tainted key's values are read one at a time, in a window and then again in the search.
+[The next section](#lookups-once) has the profile.
 A long history (`-later`) has not been timed, nor the cores' gain by itself.
 
 On one history with 16,000 scans and lookups and 3,200 transactions, the list was 0.4.0's: during a rolling upgrade, after the finalize, and with a node killed.
+
+## Lookups, once
+
+A profile bore that guess out. The window that met the first lookups read every tainted key's history, and then the search did. Its sample foresaw few more, as they all came at the end.
+
+- **The groups count the scans ahead,** once a window that is not the last has met one. A trace with none still reads no index for that.
+- **A search places a key from its own events,** and reads only the values. A key that was tainted, clean and tainted again is read from history as before.
+
+900,000 targets and 300,000 lookups, on 3 nodes and 12 groups, on 16 cores of a very busy machine. Each row is one run, with the same run's undo with no lookups in brackets.
+
+| | Seconds | Core-seconds |
+| --- | --- | --- |
+| Before | 13.4 (2.5) | 80 (15) |
+| Values read by version, with no seek by key | 10.9 (2.9) | 70 (14) |
+| And both changes | 4.7 (2.4) | 27 (16) |
+
+By the driver's log, the count saved a window of 5.0 s for one of 0.4, and the events took the search from 4.9 s to 3.6. A first form counted only if the window had few scans, and so never did here.

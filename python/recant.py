@@ -63,6 +63,7 @@ _FEED_WAIT_MS, _MOST_FEED_WAIT_MS = 2000, 10_000
 _NAMED_SAVES = 10
 _MOST_OBSERVED = 1024
 _VERSION = re.compile("[0-9a-f]{16}")
+_LAST_CURSOR = re.compile(rb'\],"cursor":"([\w-]+)"}\s*')
 # How long after a lost race, or a save in turn, edits take turns at a key; and the shortest turn that they ask for.
 _BUSY_S, _LEAST_TURN_S = 2, 0.05
 # A transaction takes a turn at a record that it only reads after losing so many races for it. Its editors wait for all of that turn.
@@ -812,6 +813,33 @@ class Client:
             if not page.get("cursor"):
                 return
             query.update(cursor=page["cursor"], limit=None if values else _MOST_PAGE_ROWS)
+            for page in () if values else self._pages_ahead(path, query):
+                yield from page["conflicts"]
+                if not page.get("cursor"):
+                    return
+                query["cursor"] = page["cursor"]
+
+    def _pages_ahead(self, path: str, query: dict) -> Iterator[dict]:
+        """Yield a list's pages, and ask for each before the last is decoded, which takes as long. At any failure it ends, for call to retry."""
+        node = self._node
+
+        def ask(cursor: str) -> None:
+            connection.request("GET", f"{self._urls[node].path}{path}?{_query_string({**query, 'cursor': cursor})}", headers=self._headers)
+
+        with contextlib.suppress(Error, OSError, ValueError, http.client.HTTPException), contextlib.closing(self._connection(node)) as connection:
+            connection.sock.settimeout(self._timeout)
+            ask(query["cursor"])
+            while True:
+                response = connection.getresponse()
+                text = response.read()
+                if ahead := _LAST_CURSOR.fullmatch(text, text.rfind(b"]")):
+                    ask(ahead[1].decode())
+                page = _decode(text)
+                if not _from_node(response, page) or "error" in page:
+                    return
+                yield page
+                if not ahead:
+                    return
 
     def partition(self, prefix: str, *, reason: str = "") -> None:
         """Have the keys under a prefix that has never had a record placed by their {braced} part alone. It is safe to repeat."""

@@ -126,6 +126,23 @@ class Calm(WithClient):
         self.client.transact(lambda tx: tx.put("mend/2", tx.get("mend/2").value - 5), resolves=rollback)
         self.assertEqual([(c["state"], c["current"]) for c in self.client.conflicts(rollback, values=True)], [("resolved", 1)] * 2)
 
+    def test_a_long_conflict_list_is_asked_for_ahead_and_outlasts_a_failure(self):
+        bad, keys = self.client.put("long", 1, run="to-list"), [f"long/{i:02}" for i in range(13)]
+        self.client.call("POST", "/v1/write", {"writes": [{"op": "put", "key": key, "value": 1, "reads": [{"key": "long", "version": bad}]} for key in keys]})
+        rollback = self.client.call("POST", "/v1/rollbacks", {"select": {"run": "to-list"}})["id"]
+        asked, third_asked = itertools.count(1), threading.Event()
+
+        def answer(forward: Callable[[], Reply]) -> Reply:
+            if (request := next(asked)) == 3:
+                third_asked.set()
+            return (502, {}, b"no node") if request == 4 else forward()
+
+        with proxy(answer) as url, recant.Client(url, os.environ["RECANT_TOKEN"]) as behind, unittest.mock.patch.multiple(recant, _PAGE_ROWS=2, _MOST_PAGE_ROWS=2):
+            conflicts = behind.conflicts(rollback)
+            listed = list(itertools.islice(conflicts, 3))
+            self.assertTrue(third_asked.wait(60))
+            self.assertEqual([c["key"] for c in [*listed, *conflicts]], keys)
+
     def test_a_proxy_that_refuses_encoded_slashes_serves_every_key(self):
         keys = ["slash/a b/1", "slash//2"]
         for key in keys:

@@ -1,10 +1,8 @@
 package list
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -105,11 +103,11 @@ func (*indexes) Decode(encoded [][]byte, rows []*recantpb.Conflict) error {
 		conflict recantpb.Conflict
 		because  recantpb.Ref
 	}
-	entries, shape, itemsLeft := make([]entry, len(encoded)), new(recantpb.Conflict).ProtoReflect().Descriptor(), math.MaxInt
+	entries := make([]entry, len(encoded))
 	for i, row := range encoded {
 		c := &entries[i].conflict
 		rows[i], c.Because = c, &entries[i].because
-		if err := cmp.Or(strict.Inspect(row, shape, &itemsLeft), c.UnmarshalVT(row)); err != nil {
+		if err := strict.Unmarshal(row, c); err != nil {
 			return err
 		}
 		if c.Because.Version == 0 {

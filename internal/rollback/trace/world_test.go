@@ -246,7 +246,10 @@ func (w *world) AboutChanges(context.Context, store.Range) (int64, error) { retu
 
 func (w *world) AboutScans(_ context.Context, r store.Range) (scans int64, _ error) {
 	for _, g := range w.groups {
-		for range g.Scanners(r, func() error { return nil }) {
+		for _, err := range g.Scanners(r, func() error { return nil }) {
+			if err != nil {
+				return 0, err
+			}
 			scans++
 		}
 	}

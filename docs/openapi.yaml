@@ -2148,7 +2148,7 @@ components:
         clock_doubt_ms: {type: number, description: "How far its time may be from the agreed time. Over 10, writes with no causal token may sort out of order."}
         waiting_for_time: {type: string, description: "Why it serves nothing yet, while it does not know the time."}
         archived_bytes: {type: integer, format: int64, description: "The archived history of the shards that it leads."}
-        uncopied_bytes: {type: integer, format: int64, description: "History of the shards that it leads that is still to be copied from the backup that the cluster was restored from."}
+        uncopied_bytes: {type: integer, format: int64, description: "Its share of the history that is still to be copied from the backup that the cluster was restored from."}
         archive_problem: {type: string, description: "What is wrong with the archive, or with this node's work on it."}
         epoch: {type: integer, format: int64, description: How many recoveries its data has been through.}
         frozen: {type: boolean, description: It has stopped for a recovery that has yet to be committed.}

@@ -17,10 +17,11 @@ type Report struct {
 	// Bytes and Bad count the bundles of the groups that the node leads, so the nodes' add up to the cluster's.
 	Bytes int64
 	Bad   int
-	// Uncopied is how much of their history is only in the place of the backup that the cluster was restored from.
-	Uncopied int64
 	// Overdue is how long ago the oldest of their history that is not in the archive should have gone there.
 	Overdue time.Duration
+	// Uncopied is the node's share of the history that is only in the backup that the cluster was restored from. Every
+	// replica has a part in it, so that a group with no leader does not seem to be done.
+	Uncopied int64
 	// Failing says that the last round failed for some replica.
 	Failing bool
 	// Problem is a sentence about the bad bundles and the failure, or empty.
@@ -29,7 +30,8 @@ type Report struct {
 
 // Report does no work on the archive itself.
 func (a *Archiver) Report() (report Report) {
-	settings, now := a.host.Layout().Archive, a.host.Clock.Now()
+	layout, now := a.host.Layout(), a.host.Clock.Now()
+	settings := layout.Archive
 	if len(settings.Locations) == 0 {
 		return report
 	}
@@ -42,14 +44,15 @@ func (a *Archiver) Report() (report Report) {
 		if err != nil {
 			failure = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
 		}
+		if uncopied, _ := store.Uncopied(r.Store()); uncopied > 0 && !layout.Node(a.host.Self).Standby {
+			report.Uncopied += uncopied/int64(layout.Replicas()) + 1
+		}
 		if r.LeadTerm() == 0 {
 			continue
 		}
 		// Rows that cannot be read are damage, which is reported as such.
 		marks, _ := r.Store().ArchiveMarks()
 		bad, _ := r.Store().BadBundles()
-		uncopied, _ := store.Uncopied(r.Store())
-		report.Uncopied += uncopied
 		if oldest, _ := r.Store().Unarchived(); oldest < now && !settings.Off {
 			report.Overdue = max(report.Overdue, time.Duration(now-oldest)-settings.KeepLocal)
 		}
@@ -72,7 +75,7 @@ func (a *Archiver) Register(metrics prometheus.Registerer, reads *archive.Archiv
 	gauge("archive_bytes", "The size of the archived history of the shards that this node leads.", func(r Report) float64 { return float64(r.Bytes) })
 	gauge("archive_bundles_bad", "Bundles of the shards that this node leads that are missing, altered or unreadable.", func(r Report) float64 { return float64(r.Bad) })
 	gauge("archive_overdue_seconds", "How long the oldest history of the shards that this node leads has been due to be archived.", func(r Report) float64 { return r.Overdue.Seconds() })
-	gauge("archive_uncopied_bytes", "History of the shards that this node leads that is still to be copied from the backup that the cluster was restored from.", func(r Report) float64 { return float64(r.Uncopied) })
+	gauge("archive_uncopied_bytes", "This node's share of the history that is still to be copied from the backup that the cluster was restored from.", func(r Report) float64 { return float64(r.Uncopied) })
 	gauge("archive_failing", "1 while this node cannot move history to the archive, or check it there.", func(r Report) float64 {
 		if r.Failing {
 			return 1

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/backupsource/sourcepb"
@@ -25,7 +26,8 @@ import (
 )
 
 const (
-	// maxImages are made at once on a node, each with up to a segment in memory. One more ends the one that was used longest ago.
+	// maxImages are made at once on a node, each with up to a segment in memory. One more ends one that has been read, or else the one
+	// that was used longest ago.
 	maxImages = 8
 	// imagePatience is how long a call waits for the next page, before it answers with none.
 	imagePatience = 2 * time.Second
@@ -53,6 +55,8 @@ type imaging struct {
 	expiry *time.Timer
 	// failure is set before pages is closed.
 	failure error
+	// read says that the last page has been taken.
+	read atomic.Bool
 
 	// turn guards the rest. The last page is kept for a caller who has lost the reply.
 	turn  chan struct{}
@@ -152,8 +156,9 @@ func (s *Images) serveBegin(ctx context.Context, r *replica.Replica, at *sourcep
 		return nil, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the node is stopping")
 	}
 	if s.making = append(s.making, m); len(s.making) > maxImages {
-		s.making[0].end()
-		s.making = slices.Delete(s.making, 0, 1)
+		i := max(slices.IndexFunc(s.making, func(m *imaging) bool { return m.read.Load() }), 0)
+		s.making[i].end()
+		s.making = slices.Delete(s.making, i, i+1)
 	}
 	s.workers.Go(func() {
 		defer close(m.pages)
@@ -258,7 +263,9 @@ func (s *Images) servePage(ctx context.Context, r *replica.Replica, at *sourcepb
 		return nil, gone
 	}
 	reply := &sourcepb.ImagePage{Data: m.last.Data, Ends: m.last.Ends, Bundle: m.last.Bundle, Signed: m.last.Signed}
-	if reply.Ends != 0 || reply.Signed == nil {
+	if reply.Ends == 0 && reply.Signed != nil {
+		m.read.Store(true)
+	} else {
 		reply.Next = &sourcepb.ImagePosition{Group: at.Group, Node: at.Node, Image: at.Image, Page: m.taken}
 	}
 	return reply, nil

@@ -60,5 +60,5 @@ func adviseOnBackup(settings cluster.Archive, nodes []*recantpb.NodeStatus) []st
 	if settings.Off {
 		next = "To have it copied, run: recant cluster set --archive PLACE"
 	}
-	return []string{fmt.Sprintf("The cluster depends on the backup at %s, which alone has %d MiB of its history. Keep that place. %s", settings.Backup, uncopied>>20+1, next)}
+	return []string{fmt.Sprintf("The cluster depends on the backup at %s, which alone has about %d MiB of its history. Keep that place. %s", settings.Backup, uncopied>>20+1, next)}
 }

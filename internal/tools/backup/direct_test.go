@@ -83,12 +83,8 @@ func (s *site) await(what string, done func() bool) {
 	}
 }
 
-// uncopied adds up the alert's metric, once every group has a leader.
+// uncopied adds up the alert's metric.
 func (s *site) uncopied() (total float64) {
-	s.await("leaders", func() bool {
-		status := must(s.Service().Status(s.t.Context(), &recantpb.StatusRequest{}))
-		return status.ShardsAvailable == status.Shards
-	})
 	for _, n := range s.Layout.Nodes {
 		reply, err := http.Get(n.URL() + "/metrics")
 		must(0, err)
@@ -183,6 +179,19 @@ func TestADirectRestoreServesFromThePlaceUntilItsArchiveHasAll(t *testing.T) {
 		t.Errorf("the backup's place as the archive: %v", err)
 	}
 
+	for i := 1; i < 4; i++ {
+		restored.Kill(i)
+	}
+	restored.await("the shards to be down", func() bool {
+		return must(restored.Service().Status(ctx, &recantpb.StatusRequest{})).ShardsAvailable == 0
+	})
+	if advice := restored.advice(); !strings.Contains(advice, "depends on the backup") {
+		t.Errorf("with no leaders, the status says %q", advice)
+	}
+	for i := 1; i < 4; i++ {
+		restored.Restart(i)
+	}
+	restored.AwaitReady(0)
 	restored.archiveTo(t.TempDir(), 3600)
 	restored.await("the copy", func() bool { return restored.uncopied() == 0 && restored.advice() == "" })
 	if !slices.Equal(filesIn(place), stored) {
@@ -385,6 +394,24 @@ func TestNothingDamagedOrForgedIsLoaded(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Until one of them takes a write, two heirs have the same history, and other heads.
+func TestASiblingsImageIsNotLoaded(t *testing.T) {
+	original, place := startWith(t, 1, withGroups(2), smallSegments), t.TempDir()
+	original.runJobs(0, 1)
+	original.splitInto(4)
+	b := original.takeImages(folderShelf(place))
+	g := 0
+	if b.Checkpoint.Groups[0].End() != b.Checkpoint.Groups[1].End() { // one has the record of the settings
+		g = 2
+	}
+	f := newFetcher(t, b, place, 1)
+	b.Groups[g].Image = b.Groups[g+1].Image
+	b.Save(t)
+	if _, err := f.fetch(0, allReads); err == nil || !strings.Contains(err.Error(), "not one that the cluster signed for it") {
+		t.Error(err)
+	}
 }
 
 func TestABadBundleIsNeverServedAndHoldsUpNoOther(t *testing.T) {

@@ -263,9 +263,9 @@ func (s Space) HasRows() (bool, error) {
 	return false, nil
 }
 
-// A fragment of 1,024 rows or 128 KiB holds the group's write lock for well under a millisecond.
+// A fragment of 256 rows or 128 KiB takes each replica about a millisecond to apply, and to follow for its marks.
 const (
-	rowsPerFragment   = 1024
+	rowsPerFragment   = 256
 	fragmentRowBytes  = 128 << 10
 	fragmentsInFlight = 4
 )

@@ -68,15 +68,11 @@ type Breather struct {
 // Breather returns one for work that begins now.
 func (b *Budget) Breather() Breather { return Breather{b, time.Now()} }
 
-// Step is called between items. After a turn's length it lets people go first, unless somebody hurries.
+// Step is called between items. After a turn's length it lets people go first. It does so even while somebody hurries,
+// as on a slow node some late read always does.
 func (r *Breather) Step() {
 	if time.Since(r.began) > turnLength {
-		r.budget.mu.Lock()
-		hurried := r.budget.hurried > 0
-		r.budget.mu.Unlock()
-		if !hurried {
-			r.budget.Aside(func() {})
-		}
+		r.budget.Aside(func() {})
 		r.began = time.Now()
 	}
 }

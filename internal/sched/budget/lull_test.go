@@ -40,12 +40,7 @@ func TestABreatherGoesBehindPeopleAndAheadOfBatches(t *testing.T) {
 			t.Errorf("it waited for %v before it had done anything", time.Since(began))
 		}
 		time.Sleep(2 * turnLength)
-		done := b.Hurry()
-		if breather.Step(); time.Since(began) > 2*turnLength {
-			t.Error("it waited though it was hurried")
-		}
-		done()
-		time.Sleep(2 * turnLength)
+		defer b.Hurry()() // as a late read does
 		if breather.Step(); time.Since(began).Round(time.Microsecond) != 10*itemLength {
 			t.Errorf("it went on after %v, and the person's work took %v", time.Since(began), 10*itemLength)
 		}

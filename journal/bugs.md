@@ -257,3 +257,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A region that is lost amid a switch is never fenced, and exports nothing](bugs/region-lost-amid-switch-is-not-fenced.md).
 - [After a partition, calls queued behind TCP's backoff](bugs/call-queues-behind-tcp-backoff.md).
 - [A sweep of a large group stopped its whole node](bugs/sweep-of-heads-stops-the-node.md).
+- [A takeover through a standby's URL never reached it](bugs/takeover-by-url-misses-the-standby.md).

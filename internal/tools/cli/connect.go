@@ -212,7 +212,9 @@ func grpcAddrsFrom(ctx context.Context, base *url.URL, config *client.Config) ([
 	defer reply.Body.Close()
 	var body struct {
 		Nodes []struct{ GRPC string }
-		Error struct{ Code, Message string }
+		// Standby may be all that is left, and the client needs one node that answers.
+		Standby []struct{ GRPC string } `json:"standby_nodes"`
+		Error   struct{ Code, Message string }
 	}
 	err = json.NewDecoder(io.LimitReader(reply.Body, maxRoutesBytes)).Decode(&body)
 	if code := recantpb.Code_value["CODE_"+strings.ToUpper(body.Error.Code)]; code != 0 {
@@ -225,9 +227,9 @@ func grpcAddrsFrom(ctx context.Context, base *url.URL, config *client.Config) ([
 	if err != nil || len(body.Nodes) == 0 {
 		return nil, fmt.Errorf("%s does not answer as a Recant node does (%s)", base, reply.Status)
 	}
-	addrs := make([]string, len(body.Nodes))
-	for i, node := range body.Nodes {
-		addrs[i] = node.GRPC
+	var addrs []string
+	for _, node := range append(body.Nodes, body.Standby...) {
+		addrs = append(addrs, node.GRPC)
 	}
 	return addrs, nil
 }

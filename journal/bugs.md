@@ -258,3 +258,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [After a partition, calls queued behind TCP's backoff](bugs/call-queues-behind-tcp-backoff.md).
 - [A sweep of a large group stopped its whole node](bugs/sweep-of-heads-stops-the-node.md).
 - [A takeover through a standby's URL never reached it](bugs/takeover-by-url-misses-the-standby.md).
+- [A transaction once held its lock for 7.5 s after another node was killed](bugs/lock-outlasts-a-kill.md).

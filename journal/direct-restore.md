@@ -29,6 +29,29 @@ passes through the statement's place, and goes on. The same statement lets an im
 **The copy** is each leader's. A bad bundle keeps its row from passing, so the alert stays, while a place in memory goes on with the others. The last step waits until every voter sees the archive's marker, or one with
 an unshared folder would go on reading the backup unnoticed. Afterwards the scrub no longer counts what the place has, but puts a lost bundle back from it.
 
+**A wrong guess:** that leaders should report what is uncopied, as they do the archive's size. A group with no leader then looked done, and an operator might have deleted the place. Every replica now reports its share.
+
+## Figures
+
+The backups had 100,000 of the drill's records in six groups, with 10 or 100 versions each: 1.0 and 10.0 million changes, and 297 and 1,935 MB in a store. `scripts/time_restore.py` restored each in turn to six nodes
+with three replicas, and timed until a write was taken. They had 19 cores of a machine at a load of 35 to 115, so no figure is from a quiet one.
+
+| | 10 versions | 100 versions |
+| --- | --- | --- |
+| Direct, in memory-backed files, 9 runs | 1.65 to 2.46 s, median 2.20 | 1.78 to 2.39 s, median 2.09 |
+| Direct, on a disk that others shared, 4 runs | 1.68, 1.95, 2.17, 2.40 s | 1.89, 8.50, 2.28, 3.22 s |
+| Through one machine, in memory-backed files, 1 run | 15.8 s | 116.8 s |
+| History and live state on a node: direct; through one machine | 220 MB; 152 | 217 MB; 997 |
+| All that a node had read by then, from the place, its own disk and its peers | 359 to 390 MB | 309 to 511 MB |
+| In the place: pieces; bundles; images | 203 MB; 80; 267 | 1,333 MB; 1,718; 248 |
+| To take the first backup; its images | 6.0 s; 6.5 | 40 s; 7.0 |
+
+The run of 8.5 s was not explained. The medians on that disk are 1.33 times apart. With 10 versions a direct restore leaves more on a node, as it has the kits too.
+Both backups were taken just after their images. One that is as late as can be also replays as many bytes of history as the images have. What images cost a busy cluster's callers was not measured.
+
+**Small disks.** The larger backup went from SeaweedFS, through TLS, to six nodes that spoke TLS and had 360 MB each. Their keys could only read that bucket. One node was killed twice as it loaded. The cluster served after 3.3 s,
+and gave its oldest changes in 0.07 s. `verify` found all 18 replicas intact in 230 s. The 1,717 MiB were copied to an archive in 34 s, the backup's bucket was deleted, and `verify` passed again. The fullest disk then had 217 MB.
+
 ## What is left
 
 - The rows of the chain and the index are in the copy, at up to 2.5 bytes a change, or 0.4 from a cluster with an archive. They could be fetched after the start, as a healing replica's are.

@@ -14,6 +14,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [lingering-parts](lingering-parts.md) | Fewer syncs for jobs on many nodes |
 | [transports](transports.md) | Our own servers for gRPC and plain HTTP calls |
 | [witnesses](witnesses.md) | A read in one round trip, with no lease |
+| [hot-keys](hot-keys.md) | The roofline of one record's saves, and why waiting for a core keeps it far off |
 | [shedding](shedding.md) | Crowds at one key, refusing single calls, and cheap pages beside costly ones |
 | [reads-without-the-leader](reads-without-the-leader.md) | A follower answers when the leader is late, with no clock |
 | [reads-off-the-beat](reads-off-the-beat.md) | Early probes against witnesses and a lease |

@@ -84,7 +84,7 @@ Its second round now takes 64 KiB a key from the caller's share, with no queue (
 
 ## What is left
 
-- **4,000 visits with every gate was not reached.** The hottest key's commit must take about half as long on busy cores. Its steps each wait behind a burst of replies, so the next thing to try is to let Raft's messages pass those.
+- **4,000 visits with every gate was not reached.** The hottest key's commit must take about half as long on busy cores. Its steps each wait behind a burst of replies, and [letting Raft's messages pass those](hot-keys.md) was tried next.
 - At twice the most that it carried, the first form kept 83% through gRPC and 68% through HTTP, against a target of 90%. The aim of 4 ms is meant to raise that, and needs a quiet run.
 - A visit that is refused several times waits for tens of seconds, as nothing remembers that it was.
 - An audit that names no key still asks every group, so among 72 machines its first page waits for the slowest. A hedge comes only after four times the usual wait. Nothing was done about that.

@@ -102,7 +102,8 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 		return 0, errEnded
 	} else if e.nested {
 		return 0, errNestedRun
-	} else if e.Intent != nil && e.saves.any() {
+	}
+	if e.Intent != nil && e.saves.any() {
 		return 0, errSecondSave
 	}
 	base, known := e.read.baseOf(key)
@@ -126,6 +127,9 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	}
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
+	if e.Intent != nil {
+		reads = append(reads, e.read.neverExisted(func(other string) bool { return other == key })...)
+	}
 	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves, IfClean: e.IfClean, Intent: e.Intent}
 	w.ReadSets = slices.Concat(e.read.sets, e.read.wholeReadOf(w))
 	version, err := e.send(w)

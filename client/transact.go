@@ -64,6 +64,8 @@ type Tx struct {
 	peeks []Record
 
 	outrunOn string
+	// rerun is set in a replay.
+	rerun *rerun
 }
 
 // finish commits the run or, if it has failed or saved nothing, sees whether what it read still holds.
@@ -110,6 +112,9 @@ func (tx *Tx) commit() (Committed, error) {
 		t.Writes[i].ReadSets = read.wholeReadOf(w)
 	}
 	t.Reads = slices.DeleteFunc(slices.Clone(read.refs), func(r Ref) bool { return read.keys[r.Key].version == r.Version })
+	if tx.Intent != nil {
+		t.Reads = append(t.Reads, read.neverExisted(func(key string) bool { _, checked := read.keys[key]; return checked })...)
+	}
 	tx.takeTurns(maps.Keys(tx.saved)) // a list takes none
 	result, err := tx.reader.client.Commit(tx.reader.ctx, t)
 	if !raced(err) {
@@ -161,8 +166,7 @@ func (tx *Tx) load(keys ...string) ([]Record, error) {
 		return nil, errEnded
 	}
 	if unseen := slices.DeleteFunc(slices.Clone(keys), tx.has); len(unseen) > 0 {
-		tx.takeTurns(slices.Values(unseen))
-		found, err := tx.reader.client.GetMany(tx.reader.ctx, unseen)
+		found, err := tx.fetch(unseen)
 		if err != nil {
 			return nil, err
 		}
@@ -177,6 +181,14 @@ func (tx *Tx) load(keys ...string) ([]Record, error) {
 		records[i] = tx.record(key)
 	}
 	return records, nil
+}
+
+func (tx *Tx) fetch(keys []string) ([]Record, error) {
+	if tx.rerun != nil {
+		return tx.rerun.getMany(keys)
+	}
+	tx.takeTurns(slices.Values(keys))
+	return tx.reader.client.GetMany(tx.reader.ctx, keys)
 }
 
 // has reports whether the run knows a key's whole value.
@@ -202,8 +214,10 @@ func (tx *Tx) GetAsOf(key string, asOf Version) (Record, error) {
 	if tx.reader.ended {
 		return Record{}, errEnded
 	}
-	if asOf == 0 && tx.has(key) {
+	if asOf == 0 && (tx.has(key) || tx.rerun != nil) {
 		return tx.Get(key)
+	} else if tx.rerun != nil {
+		return Record{}, tx.rerun.refuse(errPastInReplay)
 	}
 	record, err := tx.reader.client.GetAsOf(tx.reader.ctx, key, asOf)
 	if err == nil || CodeOf(err) == CodeNotFound {

@@ -14,6 +14,9 @@ import (
 //
 // It ends with CodeInvalid if it begins after a save in its range, or comes to a record that the run has created.
 func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
+	if tx.rerun != nil {
+		return tx.listAgain(&recantpb.ReplayRange{Prefix: q.Prefix, After: q.After, Through: q.Through}, q.AsOf != 0 || q.Cursor != "", q.Fields, nil)
+	}
 	q.Limit = cmp.Or(q.Limit, iteratorPageRows)
 	return tx.withSaves(tx.reader.scanList(q))
 }
@@ -21,6 +24,9 @@ func (tx *Tx) Scan(q ScanQuery) iter.Seq2[Record, error] {
 // Query is to [Editor.Query] what [Tx.Scan] is to [Editor.Scan]. It ends with CodeInvalid if it begins after a
 // save under the index's prefix, or goes on after one that has brought a record into its range.
 func (tx *Tx) Query(q Query) iter.Seq2[Record, error] {
+	if tx.rerun != nil {
+		return tx.queryAgain(q)
+	}
 	q.Limit = cmp.Or(q.Limit, iteratorPageRows)
 	return tx.withSaves(tx.reader.queryList(q))
 }

@@ -48,6 +48,7 @@ var mutating = map[string]bool{
 	recantpb.Recant_Finalize_FullMethodName:         true,
 	recantpb.Backups_SetReadOnly_FullMethodName:     true,
 
+	recantpb.Recant_Replay_FullMethodName:            true,
 	recantpb.Recant_Resolve_FullMethodName:           true,
 	recantpb.Recant_CreateResolution_FullMethodName:  true,
 	recantpb.Recant_CancelResolution_FullMethodName:  true,

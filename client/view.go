@@ -9,6 +9,8 @@ import (
 // view is what one run of an edit or a transaction has read. It holds one state of each key, and a save of the key
 // is conditional on that. A run that has been shown two cannot save the key, as nothing tells which it built on.
 type view struct {
+	// missing are the keys that were read and had no version.
+	missing []string
 	// These are declared on its saves.
 	refs   []Ref
 	hasRef map[Ref]bool
@@ -80,9 +82,21 @@ func (v *view) noteMark(record Record) {
 }
 
 func (v *view) addRef(ref Ref) {
-	if ref.Version != 0 && !v.hasRef[ref] {
+	if ref.Version == 0 {
+		v.missing = append(v.missing, ref.Key)
+	} else if !v.hasRef[ref] {
 		v.refs, v.hasRef[ref] = append(v.refs, ref), true
 	}
+}
+
+// neverExisted returns the reads of keys that had no version. Work with an intent declares those, as a replay may come to create them.
+func (v *view) neverExisted(except func(key string) bool) (reads []Ref) {
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(v.missing))) {
+		if !except(key) {
+			reads = append(reads, Ref{key, recantpb.NeverExisted})
+		}
+	}
+	return reads
 }
 
 // addScan joins a range to the one that it goes on from. A lookup's pages are joined by the node.

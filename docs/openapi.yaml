@@ -500,6 +500,22 @@ paths:
           headers: {Recant-After: {$ref: "#/components/headers/after"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
         default: {$ref: "#/components/responses/failure"}
+  /v1/rollbacks/{id}/replay:
+    parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
+    post:
+      operationId: replay
+      tags: [conflicts]
+      summary: Take one turn of a replay, which runs damaged work again and settles its conflicts
+      parameters:
+        - $ref: "#/components/parameters/actor_header"
+        - $ref: "#/components/parameters/idempotency"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/ReplayTurn"}}}}
+      responses:
+        "200":
+          description: Done
+          headers: {Recant-After: {$ref: "#/components/headers/after"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replay"}}}
+        default: {$ref: "#/components/responses/failure"}
   /v1/rollbacks/{id}/resolutions:
     parameters: [{$ref: "#/components/parameters/id"}, {$ref: "#/components/parameters/after"}]
     post:
@@ -1302,6 +1318,108 @@ components:
       properties:
         name: {type: string, maxLength: 128}
         args: {description: "Up to 4 KiB of JSON: what came from outside, and never a value that was read."}
+    ReplayTurn:
+      type: object
+      description: Give the same options in every turn.
+      properties:
+        dry_run: {type: boolean}
+        merge: {type: boolean}
+        reason: {type: string}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        results:
+          type: array
+          description: For the last reply's calls, in order. Any at the end that are left out are asked for again. Each has the first of its fields that applies.
+          items: {$ref: "#/components/schemas/ReplayResult"}
+    ReplayRange:
+      type: object
+      description: A scan or, with an index, a query. The name is the caller's own.
+      properties:
+        prefix: {type: string}
+        after: {type: string}
+        through: {type: string}
+        index: {type: string}
+        equals: {$ref: "#/components/schemas/Value"}
+        from: {$ref: "#/components/schemas/Value"}
+        to: {$ref: "#/components/schemas/Value"}
+        name: {type: string}
+    ReplayRecords:
+      type: array
+      items: {$ref: "#/components/schemas/ReplayRecord"}
+    Replay:
+      type: object
+      description: The last has no cursor.
+      required: [run, calls, outcomes]
+      properties:
+        run: {type: string}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        calls:
+          type: array
+          items: {$ref: "#/components/schemas/ReplayCall"}
+        outcomes:
+          type: array
+          description: One takes the place of any earlier one with its key that was left open, or that has its version.
+          items: {$ref: "#/components/schemas/ReplayOutcome"}
+    ReplayResult:
+      type: object
+      properties:
+        no_function: {type: boolean}
+        needs_keys: {type: array, items: {$ref: "#/components/schemas/Key"}, description: "The function read these, and the call lacked them."}
+        needs_list: {$ref: "#/components/schemas/ReplayRange"}
+        failure: {type: string}
+        saves:
+          type: array
+          items: {$ref: "#/components/schemas/ReplaySave"}
+    ReplayRecord:
+      type: object
+      description: An absent record has no value.
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+    ReplayCall:
+      type: object
+      required: [intent, records]
+      properties:
+        intent: {$ref: "#/components/schemas/Intent"}
+        records: {$ref: "#/components/schemas/ReplayRecords"}
+        lists:
+          type: array
+          items: {$ref: "#/components/schemas/ReplayList"}
+    ReplayOutcome:
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        fields:
+          type: array
+          items: {$ref: "#/components/schemas/ReplayDifference"}
+        fields_omitted: {type: integer, format: int64}
+        left_open: {type: string, enum: [no_intent, no_function, failed, too_large, forbidden, guard_violated, changed, other_rollback]}
+        why: {type: string}
+    ReplaySave:
+      type: object
+      description: With neither a value nor a patch, it deletes.
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        value: {$ref: "#/components/schemas/Value"}
+        patch: {$ref: "#/components/schemas/Value"}
+        creates: {type: boolean, description: "The function had not read the key, so it must be absent."}
+    ReplayList:
+      type: object
+      properties:
+        range: {$ref: "#/components/schemas/ReplayRange"}
+        prefix: {type: string}
+        records: {$ref: "#/components/schemas/ReplayRecords"}
+    ReplayDifference:
+      type: object
+      required: [path]
+      properties:
+        path: {type: string}
+        before: {$ref: "#/components/schemas/Value"}
+        after: {$ref: "#/components/schemas/Value"}
+        delta: {type: string, description: "After less before, as an exact decimal."}
     Put:
       type: object
       description: With neither if_version nor overwrite, it only creates.
@@ -1382,7 +1500,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        writes: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Write"}}
+        writes: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}, description: "Up to 128, unless they settle conflicts."}
         checks: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Check"}}
         if_clean: {type: boolean}
         read_sets: {type: array, items: {$ref: "#/components/schemas/ReadSet"}}

@@ -30,12 +30,12 @@ import urllib.parse
 import uuid
 import warnings
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from decimal import Context, Decimal, InvalidOperation
 from typing import Any, TypeVar
 
-__all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "Scan", "Snapshot", "Transaction"]
+__all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "ReplayReport", "Scan", "Snapshot", "Transaction"]
 
 T = TypeVar("T")
 #: The name of a function, and its arguments, which hold only what came from outside. See Client.replay.
@@ -44,6 +44,7 @@ Intent = tuple[str, Any]
 _TRANSIENT = {"overloaded", "unavailable", "outcome_unknown"}
 _CODES = _TRANSIENT | {"invalid", "unauthenticated", "forbidden", "actor_suspended", "not_found", "exists", "unchanged",
                        "version_mismatch", "too_large", "guard_violated", "marked"}
+_NEVER_EXISTED = "0000000000000001"
 _RACED = {"version_mismatch", "exists"}
 # Half the time for which a node remembers an idempotency key.
 _LONGEST_RETRY_S = 300
@@ -93,6 +94,8 @@ class Error(Exception):
         self.open_conflicts: tuple[str, ...] = ()
         #: As in Record, when a record is not found.
         self.read_set: str | None = None
+        #: From Client.replay, what is known to have been done.
+        self.report: ReplayReport | None = None
 
     def __reduce__(self) -> tuple:
         """Let it pass between processes. Exception's own way would call __init__ with the joined message."""
@@ -803,6 +806,37 @@ class Client:
                 losses[transaction._outrun] += 1
                 turns_first = transaction._next_turns(losses)
 
+    def replay(self, rollback: str, functions: Mapping[str, Callable[[Transaction, Any], object]], *, dry_run: bool = False, merge: bool = False,
+               reason: str | None = None) -> ReplayReport:
+        """Settle a complete rollback's conflicts, by running the work that was built on its targets again, on good inputs.
+
+        functions has that work by the names of its intents. Each is called with a transaction and the intent's arguments, some more than once,
+        so it must be deterministic and have no effect but its saves. Its records have no version or actor, and it cannot read the past.
+        Other writes may go on. After an error, whose `report` is of what is known to have been done, it is safe to replay again.
+        """
+        path = f"/v1/rollbacks/{urllib.parse.quote(rollback, safe='')}/replay"
+        body: dict[str, Any] = {"dry_run": dry_run, "merge": merge, "reason": reason}
+        run, settled, left_open = "", {}, {}
+        while True:
+            try:
+                reply = self.call("POST", path, body)
+            except Error as error:
+                if error.code == "too_large" and len(results := body.get("results", ())) > 1:  # the node asks again for the rest
+                    body["results"] = results[:len(results) // 2]
+                    continue
+                error.report = _report(run, settled, left_open)
+                raise
+            run = reply["run"]
+            for outcome in reply["outcomes"]:
+                if "left_open" in outcome:
+                    left_open[outcome["key"]] = outcome
+                else:
+                    left_open.pop(outcome["key"], None)
+                    settled[outcome["key"], outcome.get("version", "")] = outcome
+            if "cursor" not in reply:
+                return _report(run, settled, left_open)
+            body.update(cursor=reply["cursor"], results=[_Rerun(self, call)._result(functions) for call in reply["calls"]])
+
     def conflicts(self, rollback: str, *, state: str | None = None, prefix: str | None = None, values: bool = False) -> Iterator[dict]:
         """Iterate over a rollback's conflicts, in key order. Settle one with a write that has resolves and, as if_version, its current_version."""
         path = f"/v1/rollbacks/{urllib.parse.quote(rollback, safe='')}/conflicts"
@@ -1362,6 +1396,8 @@ class Editor:
         if op != "put" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
         reads = [{"key": k, "version": v} for k, v in view.reads if (k, v) != (key, base)] + view.whole_read(op, key)
+        if "intent" in self._labels:  # a replay may come to create these
+            reads += [{"key": k, "version": _NEVER_EXISTED} for k, found in view.keys.items() if k != key and not found.assumed and not found.version]
         # These are left out when empty, so that an edit without them works while nodes are being upgraded.
         more = {name: items for name, items in (("scans", view.scans), ("read_sets", view.read_sets)) if items}
         self._await_turns(filter(self._needs_turn, [key]))  # only a get takes one
@@ -1394,6 +1430,7 @@ class Transaction:
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}
         self._peeks: list[Record] = []  # checked only if the run saves their keys
+        self._missing: list[dict] = []
         self._view = self._reader._view
         self._outrun: str | None = None
         #: Once it has committed: its ID, and the version of each key that it saved.
@@ -1438,6 +1475,8 @@ class Transaction:
                 self._view.read_sets.append(error.read_set)
             if error.code == "not_found":
                 peeks.append(_absent(key))
+                if not error.version and "intent" in self._reader._labels:  # a replay may come to create it
+                    self._missing.append({"key": key, "version": _NEVER_EXISTED})
             raise
         self._view.read_sets.append(record.read_set)
         peeks.append(copy.deepcopy(record))
@@ -1568,7 +1607,7 @@ class Transaction:
         try:
             reply = self._client.commit(
                 [{**write, "reads": view.whole_read(write["op"], key)} for key, write in writes.items()],
-                scans=view.scans, read_sets=view.read_sets, **reader._labels,
+                reads=self._missing, scans=view.scans, read_sets=view.read_sets, **reader._labels,
                 checks=[{"key": key, "version": state.version} for key, state in view.keys.items() if key not in writes])
         except Error as error:
             if error.code in _RACED and error.key and not view.state(error.key).assumed:
@@ -1589,3 +1628,128 @@ class Transaction:
                 if not self._view.keys[record.key].matches(record):
                     self._outrun = record.key
                     raise _changed(record.key, "after the transaction read it")
+
+
+@dataclass(frozen=True)
+class ReplayReport:
+    """What a replay did, or in a dry run would do."""
+
+    #: That of its resolves, by which they can be audited or undone.
+    run: str
+    #: How many records, with those that were right all along.
+    settled: int
+    #: The others, in key order. Each has its key, and fields with their path, before, after and, for numbers, delta.
+    changed: list[dict]
+    #: The conflicts that are not settled. Each has its key, a code in left_open, and why.
+    left_open: list[dict]
+    #: The sum of the deltas, by the keys' text up to their first slash, and the field's path.
+    totals: dict[tuple[str, str], Decimal]
+
+
+def _report(run: str, settled: dict[tuple[str, str], dict], left_open: dict[str, dict]) -> ReplayReport:
+    changed = [settled[name] for name in sorted(settled) if "fields" in settled[name]]
+    totals: dict[tuple[str, str], Decimal] = {}
+    exact = Context(prec=10_000)
+    for outcome in changed:
+        prefix = outcome["key"][:outcome["key"].find("/") + 1]
+        for difference in outcome["fields"]:
+            if "delta" in difference:
+                difference["delta"] = Decimal(difference["delta"])
+                totals[prefix, difference["path"]] = exact.add(totals.get((prefix, difference["path"]), 0), difference["delta"])
+    return ReplayReport(run, len({key for key, _ in settled}), changed, [left_open[key] for key in sorted(left_open)], totals)
+
+
+def _copied(value: Any) -> Any:
+    """Do as copy.deepcopy does for JSON, in a fifth of the time."""
+    if isinstance(value, dict):
+        return {name: _copied(member) for name, member in value.items()}
+    return [_copied(item) for item in value] if isinstance(value, (list, tuple)) else value
+
+
+class _Rerun(Transaction):
+    """One call of a function in a replay. A read of what the call lacks ends it, and the node calls again with that."""
+
+    def __init__(self, client: Client, call: dict):
+        self._reader, self._call = Editor(client, None, None, 0), call
+        self._given = {row["key"]: row for row in call["records"]}
+        self._rows: dict[str, dict] = {}  # those that it has read or saved
+        self._saves: list[dict] = []
+        self._stop: dict | None = None  # the result, even if the function passes over the exception
+        self.txn, self.versions = None, {}
+
+    def _result(self, functions: Mapping[str, Callable[[Transaction, Any], object]]) -> dict:
+        intent = self._call["intent"]
+        if intent["name"] not in functions:
+            return {"no_function": True}
+        try:
+            self._reader._call(lambda tx: functions[intent["name"]](tx, intent.get("args")), self)
+        except Exception as error:
+            return self._stop or {"failure": ascii(error)[:500]}
+        return self._stop or {"saves": self._saves}
+
+    def _end(self, **result: Any) -> Error:
+        self._stop = self._stop or result
+        return Error("invalid", result.get("failure", "the replay has yet to fetch this, and will run the function again"))
+
+    def _record(self, key: str) -> Record:
+        row = self._rows[key]
+        return Record(key, None, None, _copied(row.get("value")), "value" in row)
+
+    def read(self, keys: Iterable[str]) -> list[Record]:
+        self._reader._refuse_if_ended()
+        keys = _listed(keys)
+        if lacking := [key for key in keys if key not in self._rows and key not in self._given]:
+            raise self._end(needs_keys=lacking)
+        self._rows.update((key, self._given[key]) for key in keys if key not in self._rows)
+        return [self._record(key) for key in keys]
+
+    def get(self, key: str) -> Record:
+        [record] = self.read([key])
+        if not record.exists:
+            raise Error("not_found", f"there is no record {key!r}")
+        return record
+
+    def peek(self, key: str, *, as_of: str | None = None) -> Record:
+        if as_of:
+            raise self._end(failure="a replay cannot read as of a moment")
+        return self.get(key)
+
+    def scan(self, prefix: str, *, after: str | None = None, through: str | None = None) -> Iterator[Record]:
+        return self._list({name: text for name, text in (("prefix", prefix), ("after", after), ("through", through)) if text})
+
+    def query(self, index: str, **values: Any) -> Iterator[Record]:
+        if unknown := values.keys() - {"equals", "from_", "to"}:
+            raise TypeError(f"a transaction's query takes no {min(unknown)}")
+        return self._list({"index": index, **{name.rstrip("_"): value for name, value in values.items()}})
+
+    def _list(self, asked: dict) -> Iterator[Record]:
+        name = _encode(asked)
+        found = next((rows for rows in self._call.get("lists", ()) if rows["range"]["name"] == name), None)
+        if found is None:
+            raise self._end(needs_list={**asked, "name": name})
+        for save in self._saves:
+            if _in_range(save["key"], found["prefix"], asked.get("after"), asked.get("through")):
+                raise Error("invalid", f"a scan would not show the transaction's own save of {save['key']!r}; scan first")
+        for row in found["records"]:
+            if "index" in asked and any(save["key"] == row["key"] for save in self._saves):
+                raise self._end(failure=f"a replay cannot show a query the function's own save of {row['key']!r}")
+            if "value" in self._rows.setdefault(row["key"], row):
+                yield self._record(row["key"])
+
+    def declare(self, *read_sets: str) -> None:
+        pass
+
+    def put(self, key: str, value: Any) -> None:
+        self._reader._check_may_save()
+        value = _copied(value)
+        self._saves.append({"key": key, "value": value, "creates": key not in self._rows})
+        self._rows[key] = {"value": value}
+
+    def patch(self, key: str, patch: Any) -> None:
+        self._rows[key] = {"value": _merged(self.get(key).value, _copied(patch))}
+        self._saves.append({"key": key, "patch": _copied(patch)})
+
+    def delete(self, key: str) -> None:
+        self.get(key)
+        self._rows[key] = {}
+        self._saves.append({"key": key})

@@ -241,6 +241,43 @@ class Calm(WithClient):
         self.assert_fails("marked", self.client.edit, bill_after_the_cancel, if_clean=True)
         self.client.transact(bill, if_clean=True)
 
+    def test_a_replay_takes_the_other_branch_and_reports_exact_sums(self) -> None:
+        def bill(handle: recant.Editor | recant.Transaction, who: str) -> None:
+            handle.put(f"again/bill/{who}", {"due": handle.get("again/policy/" + who).value["premium"]})
+
+        def charge(transaction: recant.Transaction, args: dict) -> None:
+            due = sum(record.value["due"] for record in transaction.scan("again/bill/"))
+            if due > 100:
+                transaction.put("again/warning", args["text"])
+            else:
+                cheap = [record.key for record in transaction.query("again", to=50)]
+                transaction.put("again/thanks", [args["text"], *cheap])
+            transaction.patch("again/account", {"owed": due})
+
+        self.client.create_index("again", "again/policy/", "premium")
+        self.client.put("again/account", {"owed": 0, "name": "Ann"})
+        for who, premium in ("a", Decimal("0.1")), ("b", Decimal("0.2")):
+            version = self.client.put("again/policy/" + who, {"premium": premium})
+            self.client.put("again/policy/" + who, {"premium": 1000 * premium}, if_version=version, run="again")
+            self.client.edit(lambda edit: bill(edit, who), intent=("bill", who))
+        self.client.transact(lambda transaction: charge(transaction, {"text": "hello"}), intent=("charge", {"text": "hello"}))
+        path = "/v1/rollbacks/" + (rollback := self.client.call("POST", "/v1/rollbacks", {"select": {"run": "again"}})["id"])
+        while self.client.call("GET", path)["state"] != "complete":
+            time.sleep(0.02)
+
+        lacking = self.client.replay(rollback, {"bill": bill, "charge": lambda *_: 1 / 0}, dry_run=True)
+        self.assertEqual([(row["key"], row["left_open"]) for row in lacking.left_open], [("again/account", "failed"), ("again/warning", "failed")])
+        self.assertEqual([row["left_open"] for row in self.client.replay(rollback, {}).left_open], 4 * ["no_function"])
+        for dry_run in True, False:
+            self.assertEqual(self.client.get("again/account").value["owed"], 300)
+            report = self.client.replay(rollback, {"bill": bill, "charge": charge}, dry_run=dry_run)
+            self.assertEqual((report.settled, report.left_open), (5, []))
+            self.assertEqual(report.totals, {("again/", "due"): Decimal("-299.7"), ("again/", "owed"): Decimal("-299.7")})
+        self.assertEqual([record.value for record in self.client.read(["again/account", "again/thanks", "again/warning"])],
+                         [{"owed": Decimal("0.3"), "name": "Ann"}, ["hello", "again/policy/a", "again/policy/b"], None])
+        self.assertEqual(list(self.client.conflicts(rollback, state="open")), [])
+        self.client.delete_index("again")
+
     def test_a_guard_refuses_by_name(self) -> None:
         self.client.put("guarded/1", {"cents": -1})
         self.assertEqual(self.client.try_guard("guarded/", rule="after.cents >= 0")["breaches"], 1)

@@ -46,3 +46,6 @@ func Fitting[Row interface{ SizeVT() int }](rows []Row, bytes int) int {
 
 // MaxFeedWaitMs is the longest that a call to the change feed waits for a change.
 const MaxFeedWaitMs = 10_000
+
+// NeverExisted stands for the version in a declared read of a key that had none. A replay may find that it should have had one.
+const NeverExisted = 1

@@ -49,6 +49,7 @@ const (
 	Recant_CancelResolution_FullMethodName  = "/recant.v1.Recant/CancelResolution"
 	Recant_ListResolutions_FullMethodName   = "/recant.v1.Recant/ListResolutions"
 	Recant_ListSkips_FullMethodName         = "/recant.v1.Recant/ListSkips"
+	Recant_Replay_FullMethodName            = "/recant.v1.Recant/Replay"
 	Recant_GetSecondOperator_FullMethodName = "/recant.v1.Recant/GetSecondOperator"
 	Recant_SetSecondOperator_FullMethodName = "/recant.v1.Recant/SetSecondOperator"
 	Recant_SetGuard_FullMethodName          = "/recant.v1.Recant/SetGuard"
@@ -128,6 +129,8 @@ type RecantClient interface {
 	CancelResolution(ctx context.Context, in *CancelResolutionRequest, opts ...grpc.CallOption) (*Resolution, error)
 	ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error)
 	ListSkips(ctx context.Context, in *ListSkipsRequest, opts ...grpc.CallOption) (*ListSkipsResponse, error)
+	// Replay runs damaged work again on good inputs, by calling the caller back, and settles its conflicts.
+	Replay(ctx context.Context, in *ReplayRequest, opts ...grpc.CallOption) (*ReplayResponse, error)
 	GetSecondOperator(ctx context.Context, in *GetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
 	SetSecondOperator(ctx context.Context, in *SetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error)
 	// SetGuard adds a guard or replaces the one of that name, and returns once it holds in every shard.
@@ -478,6 +481,16 @@ func (c *recantClient) ListSkips(ctx context.Context, in *ListSkipsRequest, opts
 	return out, nil
 }
 
+func (c *recantClient) Replay(ctx context.Context, in *ReplayRequest, opts ...grpc.CallOption) (*ReplayResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReplayResponse)
+	err := c.cc.Invoke(ctx, Recant_Replay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recantClient) GetSecondOperator(ctx context.Context, in *GetSecondOperatorRequest, opts ...grpc.CallOption) (*SecondOperator, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SecondOperator)
@@ -780,6 +793,8 @@ type RecantServer interface {
 	CancelResolution(context.Context, *CancelResolutionRequest) (*Resolution, error)
 	ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error)
 	ListSkips(context.Context, *ListSkipsRequest) (*ListSkipsResponse, error)
+	// Replay runs damaged work again on good inputs, by calling the caller back, and settles its conflicts.
+	Replay(context.Context, *ReplayRequest) (*ReplayResponse, error)
 	GetSecondOperator(context.Context, *GetSecondOperatorRequest) (*SecondOperator, error)
 	SetSecondOperator(context.Context, *SetSecondOperatorRequest) (*SecondOperator, error)
 	// SetGuard adds a guard or replaces the one of that name, and returns once it holds in every shard.
@@ -916,6 +931,9 @@ func (UnimplementedRecantServer) ListResolutions(context.Context, *ListResolutio
 }
 func (UnimplementedRecantServer) ListSkips(context.Context, *ListSkipsRequest) (*ListSkipsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSkips not implemented")
+}
+func (UnimplementedRecantServer) Replay(context.Context, *ReplayRequest) (*ReplayResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Replay not implemented")
 }
 func (UnimplementedRecantServer) GetSecondOperator(context.Context, *GetSecondOperatorRequest) (*SecondOperator, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSecondOperator not implemented")
@@ -1542,6 +1560,24 @@ func _Recant_ListSkips_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recant_Replay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReplayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecantServer).Replay(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recant_Replay_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecantServer).Replay(ctx, req.(*ReplayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recant_GetSecondOperator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetSecondOperatorRequest)
 	if err := dec(in); err != nil {
@@ -2114,6 +2150,10 @@ var Recant_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSkips",
 			Handler:    _Recant_ListSkips_Handler,
+		},
+		{
+			MethodName: "Replay",
+			Handler:    _Recant_Replay_Handler,
 		},
 		{
 			MethodName: "GetSecondOperator",

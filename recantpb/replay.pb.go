@@ -76,6 +76,757 @@ func (x *Intent) GetArgs() []byte {
 	return nil
 }
 
+// ReplayRequest is one turn of a replay. The node asks for calls of the application's functions, and the next turn brings their results.
+// Any turn may be sent again, to any node.
+type ReplayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rollback, which must be complete.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// These three stay the same in every turn.
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Carry over a single write that has no intent, field by field, if it read only its own record and left the wrong fields alone.
+	Merge  bool   `protobuf:"varint,3,opt,name=merge,proto3" json:"merge,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// That of the last reply, or none to begin.
+	Cursor string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// One for each of the last reply's calls, in order.
+	Results       []*ReplayResult `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRequest) Reset() {
+	*x = ReplayRequest{}
+	mi := &file_recantpb_replay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRequest) ProtoMessage() {}
+
+func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
+func (*ReplayRequest) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplayRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReplayRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *ReplayRequest) GetMerge() bool {
+	if x != nil {
+		return x.Merge
+	}
+	return false
+}
+
+func (x *ReplayRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ReplayRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReplayRequest) GetResults() []*ReplayResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type ReplayResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty once the replay is over.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The run of the resolves that it writes.
+	Run   string        `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Calls []*ReplayCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	// One takes the place of any earlier one with the same key that was left open, or that has the same version.
+	Outcomes      []*ReplayOutcome `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayResponse) Reset() {
+	*x = ReplayResponse{}
+	mi := &file_recantpb_replay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayResponse) ProtoMessage() {}
+
+func (x *ReplayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayResponse.ProtoReflect.Descriptor instead.
+func (*ReplayResponse) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplayResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReplayResponse) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *ReplayResponse) GetCalls() []*ReplayCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *ReplayResponse) GetOutcomes() []*ReplayOutcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+// ReplayCall asks for a function to be run on some records.
+type ReplayCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Intent        *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
+	Records       []*ReplayRecord        `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Lists         []*ReplayList          `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayCall) Reset() {
+	*x = ReplayCall{}
+	mi := &file_recantpb_replay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayCall) ProtoMessage() {}
+
+func (x *ReplayCall) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayCall.ProtoReflect.Descriptor instead.
+func (*ReplayCall) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplayCall) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *ReplayCall) GetRecords() []*ReplayRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReplayCall) GetLists() []*ReplayList {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+type ReplayRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty if the record is absent.
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRecord) Reset() {
+	*x = ReplayRecord{}
+	mi := &file_recantpb_replay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRecord) ProtoMessage() {}
+
+func (x *ReplayRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRecord.ProtoReflect.Descriptor instead.
+func (*ReplayRecord) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplayRecord) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReplayRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// ReplayRange is a scan, as in ScanRequest, or with `index` a query, as in QueryRequest.
+type ReplayRange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Prefix  string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After   string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through string                 `protobuf:"bytes,3,opt,name=through,proto3" json:"through,omitempty"`
+	Index   string                 `protobuf:"bytes,4,opt,name=index,proto3" json:"index,omitempty"`
+	Equals  []byte                 `protobuf:"bytes,5,opt,name=equals,proto3" json:"equals,omitempty"`
+	From    []byte                 `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
+	To      []byte                 `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
+	// The caller's own, by which it can know the list again.
+	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRange) Reset() {
+	*x = ReplayRange{}
+	mi := &file_recantpb_replay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRange) ProtoMessage() {}
+
+func (x *ReplayRange) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRange.ProtoReflect.Descriptor instead.
+func (*ReplayRange) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplayRange) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ReplayRange) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ReplayRange) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
+func (x *ReplayRange) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *ReplayRange) GetEquals() []byte {
+	if x != nil {
+		return x.Equals
+	}
+	return nil
+}
+
+func (x *ReplayRange) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ReplayRange) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *ReplayRange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ReplayList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As it was asked for.
+	Range *ReplayRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// All the records, in order.
+	Records []*ReplayRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// That of the scan, or of the index.
+	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayList) Reset() {
+	*x = ReplayList{}
+	mi := &file_recantpb_replay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayList) ProtoMessage() {}
+
+func (x *ReplayList) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayList.ProtoReflect.Descriptor instead.
+func (*ReplayList) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplayList) GetRange() *ReplayRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ReplayList) GetRecords() []*ReplayRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReplayList) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+// ReplayResult has the first of these that applies.
+type ReplayResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	NoFunction bool                   `protobuf:"varint,1,opt,name=no_function,json=noFunction,proto3" json:"no_function,omitempty"`
+	// The function read these, and the call lacked them. It will be made again.
+	NeedsKeys []string     `protobuf:"bytes,2,rep,name=needs_keys,json=needsKeys,proto3" json:"needs_keys,omitempty"`
+	NeedsList *ReplayRange `protobuf:"bytes,3,opt,name=needs_list,json=needsList,proto3" json:"needs_list,omitempty"`
+	// The function's error.
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Its saves, in order.
+	Saves         []*ReplaySave `protobuf:"bytes,5,rep,name=saves,proto3" json:"saves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayResult) Reset() {
+	*x = ReplayResult{}
+	mi := &file_recantpb_replay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayResult) ProtoMessage() {}
+
+func (x *ReplayResult) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
+func (*ReplayResult) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReplayResult) GetNoFunction() bool {
+	if x != nil {
+		return x.NoFunction
+	}
+	return false
+}
+
+func (x *ReplayResult) GetNeedsKeys() []string {
+	if x != nil {
+		return x.NeedsKeys
+	}
+	return nil
+}
+
+func (x *ReplayResult) GetNeedsList() *ReplayRange {
+	if x != nil {
+		return x.NeedsList
+	}
+	return nil
+}
+
+func (x *ReplayResult) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *ReplayResult) GetSaves() []*ReplaySave {
+	if x != nil {
+		return x.Saves
+	}
+	return nil
+}
+
+// ReplaySave puts a value, applies a patch or, with neither, deletes.
+type ReplaySave struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Patch []byte                 `protobuf:"bytes,3,opt,name=patch,proto3" json:"patch,omitempty"`
+	// The function had not read the key, so it must be absent.
+	Creates       bool `protobuf:"varint,4,opt,name=creates,proto3" json:"creates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaySave) Reset() {
+	*x = ReplaySave{}
+	mi := &file_recantpb_replay_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaySave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaySave) ProtoMessage() {}
+
+func (x *ReplaySave) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaySave.ProtoReflect.Descriptor instead.
+func (*ReplaySave) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplaySave) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReplaySave) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ReplaySave) GetPatch() []byte {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
+func (x *ReplaySave) GetCreates() bool {
+	if x != nil {
+		return x.Creates
+	}
+	return false
+}
+
+// ReplayOutcome is a record that has been settled, or would be in a dry run, or that is left open.
+type ReplayOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The version that is replaced.
+	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// None if the record was right all along.
+	Fields []*ReplayDifference `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	// The number beyond the first 10,000.
+	FieldsOmitted uint32 `protobuf:"varint,4,opt,name=fields_omitted,json=fieldsOmitted,proto3" json:"fields_omitted,omitempty"`
+	// no_intent, no_function, failed, too_large, forbidden, guard_violated, changed or other_rollback.
+	LeftOpen string `protobuf:"bytes,5,opt,name=left_open,json=leftOpen,proto3" json:"left_open,omitempty"`
+	// That reason, in words.
+	Why           string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayOutcome) Reset() {
+	*x = ReplayOutcome{}
+	mi := &file_recantpb_replay_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayOutcome) ProtoMessage() {}
+
+func (x *ReplayOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayOutcome.ProtoReflect.Descriptor instead.
+func (*ReplayOutcome) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplayOutcome) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReplayOutcome) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReplayOutcome) GetFields() []*ReplayDifference {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *ReplayOutcome) GetFieldsOmitted() uint32 {
+	if x != nil {
+		return x.FieldsOmitted
+	}
+	return 0
+}
+
+func (x *ReplayOutcome) GetLeftOpen() string {
+	if x != nil {
+		return x.LeftOpen
+	}
+	return ""
+}
+
+func (x *ReplayOutcome) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+// ReplayDifference is as a FieldChange, but an object that appears or disappears is taken apart. A side over 4 KiB is left out.
+type ReplayDifference struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Path   string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Before []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	After  []byte                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// For numbers: after less before, as an exact decimal. An absent side counts as zero.
+	Delta         string `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayDifference) Reset() {
+	*x = ReplayDifference{}
+	mi := &file_recantpb_replay_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayDifference) ProtoMessage() {}
+
+func (x *ReplayDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_recantpb_replay_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayDifference.ProtoReflect.Descriptor instead.
+func (*ReplayDifference) Descriptor() ([]byte, []int) {
+	return file_recantpb_replay_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReplayDifference) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ReplayDifference) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *ReplayDifference) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ReplayDifference) GetDelta() string {
+	if x != nil {
+		return x.Delta
+	}
+	return ""
+}
+
 var File_recantpb_replay_proto protoreflect.FileDescriptor
 
 const file_recantpb_replay_proto_rawDesc = "" +
@@ -83,7 +834,68 @@ const file_recantpb_replay_proto_rawDesc = "" +
 	"\x15recantpb/replay.proto\x12\trecant.v1\"0\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04args\x18\x02 \x01(\fR\x04argsBU\n" +
+	"\x04args\x18\x02 \x01(\fR\x04args\"\xb1\x01\n" +
+	"\rReplayRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05merge\x18\x03 \x01(\bR\x05merge\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x121\n" +
+	"\aresults\x18\x06 \x03(\v2\x17.recant.v1.ReplayResultR\aresults\"\x9d\x01\n" +
+	"\x0eReplayResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\x12+\n" +
+	"\x05calls\x18\x03 \x03(\v2\x15.recant.v1.ReplayCallR\x05calls\x124\n" +
+	"\boutcomes\x18\x04 \x03(\v2\x18.recant.v1.ReplayOutcomeR\boutcomes\"\x97\x01\n" +
+	"\n" +
+	"ReplayCall\x12)\n" +
+	"\x06intent\x18\x01 \x01(\v2\x11.recant.v1.IntentR\x06intent\x121\n" +
+	"\arecords\x18\x02 \x03(\v2\x17.recant.v1.ReplayRecordR\arecords\x12+\n" +
+	"\x05lists\x18\x03 \x03(\v2\x15.recant.v1.ReplayListR\x05lists\"6\n" +
+	"\fReplayRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xbb\x01\n" +
+	"\vReplayRange\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\tR\athrough\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\tR\x05index\x12\x16\n" +
+	"\x06equals\x18\x05 \x01(\fR\x06equals\x12\x12\n" +
+	"\x04from\x18\x06 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\a \x01(\fR\x02to\x12\x12\n" +
+	"\x04name\x18\b \x01(\tR\x04name\"\x85\x01\n" +
+	"\n" +
+	"ReplayList\x12,\n" +
+	"\x05range\x18\x01 \x01(\v2\x16.recant.v1.ReplayRangeR\x05range\x121\n" +
+	"\arecords\x18\x02 \x03(\v2\x17.recant.v1.ReplayRecordR\arecords\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xcc\x01\n" +
+	"\fReplayResult\x12\x1f\n" +
+	"\vno_function\x18\x01 \x01(\bR\n" +
+	"noFunction\x12\x1d\n" +
+	"\n" +
+	"needs_keys\x18\x02 \x03(\tR\tneedsKeys\x125\n" +
+	"\n" +
+	"needs_list\x18\x03 \x01(\v2\x16.recant.v1.ReplayRangeR\tneedsList\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12+\n" +
+	"\x05saves\x18\x05 \x03(\v2\x15.recant.v1.ReplaySaveR\x05saves\"d\n" +
+	"\n" +
+	"ReplaySave\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
+	"\x05patch\x18\x03 \x01(\fR\x05patch\x12\x18\n" +
+	"\acreates\x18\x04 \x01(\bR\acreates\"\xc6\x01\n" +
+	"\rReplayOutcome\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x123\n" +
+	"\x06fields\x18\x03 \x03(\v2\x1b.recant.v1.ReplayDifferenceR\x06fields\x12%\n" +
+	"\x0efields_omitted\x18\x04 \x01(\rR\rfieldsOmitted\x12\x1b\n" +
+	"\tleft_open\x18\x05 \x01(\tR\bleftOpen\x12\x10\n" +
+	"\x03why\x18\x06 \x01(\tR\x03why\"j\n" +
+	"\x10ReplayDifference\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
+	"\x05delta\x18\x04 \x01(\tR\x05deltaBU\n" +
 	"\x1acom.harbormutual.recant.v1B\vReplayProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (
@@ -98,16 +910,37 @@ func file_recantpb_replay_proto_rawDescGZIP() []byte {
 	return file_recantpb_replay_proto_rawDescData
 }
 
-var file_recantpb_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_recantpb_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_recantpb_replay_proto_goTypes = []any{
-	(*Intent)(nil), // 0: recant.v1.Intent
+	(*Intent)(nil),           // 0: recant.v1.Intent
+	(*ReplayRequest)(nil),    // 1: recant.v1.ReplayRequest
+	(*ReplayResponse)(nil),   // 2: recant.v1.ReplayResponse
+	(*ReplayCall)(nil),       // 3: recant.v1.ReplayCall
+	(*ReplayRecord)(nil),     // 4: recant.v1.ReplayRecord
+	(*ReplayRange)(nil),      // 5: recant.v1.ReplayRange
+	(*ReplayList)(nil),       // 6: recant.v1.ReplayList
+	(*ReplayResult)(nil),     // 7: recant.v1.ReplayResult
+	(*ReplaySave)(nil),       // 8: recant.v1.ReplaySave
+	(*ReplayOutcome)(nil),    // 9: recant.v1.ReplayOutcome
+	(*ReplayDifference)(nil), // 10: recant.v1.ReplayDifference
 }
 var file_recantpb_replay_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	7,  // 0: recant.v1.ReplayRequest.results:type_name -> recant.v1.ReplayResult
+	3,  // 1: recant.v1.ReplayResponse.calls:type_name -> recant.v1.ReplayCall
+	9,  // 2: recant.v1.ReplayResponse.outcomes:type_name -> recant.v1.ReplayOutcome
+	0,  // 3: recant.v1.ReplayCall.intent:type_name -> recant.v1.Intent
+	4,  // 4: recant.v1.ReplayCall.records:type_name -> recant.v1.ReplayRecord
+	6,  // 5: recant.v1.ReplayCall.lists:type_name -> recant.v1.ReplayList
+	5,  // 6: recant.v1.ReplayList.range:type_name -> recant.v1.ReplayRange
+	4,  // 7: recant.v1.ReplayList.records:type_name -> recant.v1.ReplayRecord
+	5,  // 8: recant.v1.ReplayResult.needs_list:type_name -> recant.v1.ReplayRange
+	8,  // 9: recant.v1.ReplayResult.saves:type_name -> recant.v1.ReplaySave
+	10, // 10: recant.v1.ReplayOutcome.fields:type_name -> recant.v1.ReplayDifference
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_recantpb_replay_proto_init() }
@@ -121,7 +954,7 @@ func file_recantpb_replay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recantpb_replay_proto_rawDesc), len(file_recantpb_replay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Policy is the record policy/NUMBER. The other records are numbers: rate, account/NAME and due/YEAR.
+// Policy is the record policy/NUMBER. The other records are numbers: rate, account/NAME, ledger/NUMBER/YEAR, arrears/NUMBER and due/YEAR.
 type Policy struct {
 	Holder   string `json:"holder"`
 	RenewsOn string `json:"renews_on"`
@@ -23,10 +23,43 @@ type Policy struct {
 // ErrNoFunds refuses a payment.
 var ErrNoFunds = errors.New("the account has too little")
 
-// Insurer labels its changes with Run. With Resolves, a rollback's ID, its jobs settle that rollback's conflicts.
+// Insurer labels its changes with Run.
 type Insurer struct {
-	Client        *client.Client
-	Run, Resolves string
+	Client *client.Client
+	Run    string
+}
+
+// order is what comes from outside. It never holds a value that was read, as that may turn out to be wrong.
+type order struct {
+	Number, From, To string `json:",omitempty"`
+	Year, Amount     int    `json:",omitempty"`
+	Policy           Policy `json:",omitzero"`
+}
+
+// work has the insurer's functions by name. The same ones serve the day's business and a replay.
+var work = client.Functions{"issue": taking(issue), "reprice": taking(reprice), "pay": taking(pay), "charge": taking(charge), "sum": taking(sum)}
+
+func taking(fn func(*client.Tx, order) error) func(*client.Tx, []byte) error {
+	return func(tx *client.Tx, args []byte) error {
+		var o order
+		if err := json.Unmarshal(args, &o); err != nil {
+			return err
+		}
+		return fn(tx, o)
+	}
+}
+
+// do runs a function in a transaction that carries its intent.
+func (in Insurer) do(ctx context.Context, name string, o order) error {
+	args, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	_, err = in.Client.Transact(ctx, func(tx *client.Tx) error {
+		tx.Run, tx.Intent = in.Run, &client.Intent{Name: name, Args: args}
+		return work[name](tx, args)
+	})
+	return err
 }
 
 // SetUp is needed once.
@@ -37,62 +70,35 @@ func (in Insurer) SetUp(ctx context.Context) error {
 
 // Issue prices a new policy.
 func (in Insurer) Issue(ctx context.Context, number string, p Policy) error {
-	return in.edit(ctx, func(e *client.Editor) error { return price(e, "policy/"+number, p) })
+	return in.do(ctx, "issue", order{Number: number, Policy: p})
 }
 
 // Pay moves money between two accounts.
 func (in Insurer) Pay(ctx context.Context, from, to string, amount int) error {
-	_, err := in.Client.Transact(ctx, func(tx *client.Tx) error {
-		tx.Run = in.Run
-		add := func(key string, amount int) error {
-			balance, err := decode[int](tx.Get(key))
-			if err != nil || balance+amount < 0 {
-				return cmp.Or(err, ErrNoFunds)
-			}
-			return tx.Put(key, fmt.Append(nil, balance+amount))
-		}
-		return cmp.Or(add("account/"+from, -amount), add("account/"+to, amount))
-	})
-	return err
+	return in.do(ctx, "pay", order{From: from, To: to, Amount: amount})
 }
 
-// Reprice is a job that applies the rate to every policy. Each has an edit of its own, so none is built on another.
+// Charge takes a year's premium from the holder's account or, if that has too little, notes it as arrears.
+func (in Insurer) Charge(ctx context.Context, number string, year int) error {
+	return in.do(ctx, "charge", order{Number: number, Year: year})
+}
+
+// SumRenewals is a job that adds up the premiums which fall due in a year.
+func (in Insurer) SumRenewals(ctx context.Context, year int) error {
+	return in.do(ctx, "sum", order{Year: year})
+}
+
+// Reprice is a job that applies the rate to every policy. Each has a transaction of its own, so none is built on another.
 func (in Insurer) Reprice(ctx context.Context) error {
 	for r, err := range in.Client.Scan(ctx, client.ScanQuery{Prefix: "policy/"}) {
-		if err != nil {
-			return err
+		if err == nil {
+			err = in.do(ctx, "reprice", order{Number: r.Key[len("policy/"):]})
 		}
-		err = in.edit(ctx, func(e *client.Editor) error {
-			p, err := decode[Policy](e.Get(r.Key))
-			if err != nil {
-				return err
-			}
-			return price(e, r.Key, p)
-		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// SumRenewals is a job that adds up the premiums which fall due in a year.
-func (in Insurer) SumRenewals(ctx context.Context, year int) error {
-	return in.edit(ctx, func(e *client.Editor) error {
-		key, sum := fmt.Sprint("due/", year), 0
-		if _, err := e.GetMany([]string{key}); err != nil { // an edit replaces only what it has read
-			return err
-		}
-		for r, err := range e.Query(client.Query{Index: "renewals", From: fmt.Sprint(year), To: fmt.Sprint(year + 1)}) {
-			p, err := decode[Policy](r, err)
-			if err != nil {
-				return err
-			}
-			sum += p.Premium
-		}
-		_, err := e.Put(key, fmt.Append(nil, sum))
-		return err
-	})
 }
 
 // Undo rolls a run back. What was built on its changes is left as conflicts.
@@ -104,24 +110,70 @@ func (in Insurer) Undo(ctx context.Context, run string) (*recantpb.Rollback, err
 	return in.Client.WaitRollback(ctx, r.Id, nil)
 }
 
-func price(e *client.Editor, key string, p Policy) error {
-	perThousand, err := decode[int](e.Get("rate"))
+// Replay settles those, or in a dry run says how.
+func (in Insurer) Replay(ctx context.Context, rollback string, dryRun bool) (*client.ReplayReport, error) {
+	return in.Client.Replay(ctx, rollback, work, client.ReplayOptions{DryRun: dryRun})
+}
+
+func issue(tx *client.Tx, o order) error {
+	perThousand, err := decode[int](tx.Get("rate"))
+	o.Policy.Premium = o.Policy.Cover * perThousand / 1000
+	return cmp.Or(err, put(tx, "policy/"+o.Number, o.Policy))
+}
+
+func reprice(tx *client.Tx, o order) (err error) {
+	if o.Policy, err = decode[Policy](tx.Get("policy/" + o.Number)); err != nil {
+		return err
+	}
+	return issue(tx, o)
+}
+
+func pay(tx *client.Tx, o order) error {
+	add := func(key string, amount int) error {
+		balance, err := decode[int](tx.Get(key))
+		if err != nil || balance+amount < 0 {
+			return cmp.Or(err, ErrNoFunds)
+		}
+		return put(tx, key, balance+amount)
+	}
+	if err := add("account/"+o.From, -o.Amount); err != nil {
+		return err
+	}
+	return add("account/"+o.To, o.Amount)
+}
+
+func charge(tx *client.Tx, o order) error {
+	p, err := decode[Policy](tx.Get("policy/" + o.Number))
 	if err != nil {
 		return err
 	}
-	p.Premium = p.Cover * perThousand / 1000
-	value, err := json.Marshal(p)
-	if err == nil {
-		_, err = e.Put(key, value)
+	if err = pay(tx, order{From: p.Holder, To: "insurer", Amount: p.Premium}); errors.Is(err, ErrNoFunds) {
+		return put(tx, "arrears/"+o.Number, p.Premium)
 	}
-	return err
+	return cmp.Or(err, put(tx, fmt.Sprint("ledger/", o.Number, "/", o.Year), p.Premium))
 }
 
-func (in Insurer) edit(ctx context.Context, fn func(*client.Editor) error) error {
-	return in.Client.Edit(ctx, func(e *client.Editor) error {
-		e.Run, e.Resolves = in.Run, in.Resolves
-		return fn(e)
-	})
+func sum(tx *client.Tx, o order) error {
+	key, total := fmt.Sprint("due/", o.Year), 0
+	if _, err := tx.GetMany([]string{key}); err != nil { // a transaction replaces only what it has read
+		return err
+	}
+	for r, err := range tx.Query(client.Query{Index: "renewals", From: fmt.Sprint(o.Year), To: fmt.Sprint(o.Year + 1)}) {
+		p, err := decode[Policy](r, err)
+		if err != nil {
+			return err
+		}
+		total += p.Premium
+	}
+	return put(tx, key, total)
+}
+
+func put(tx *client.Tx, key string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return tx.Put(key, text)
 }
 
 func decode[T any](r client.Record, err error) (T, error) {

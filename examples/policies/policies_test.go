@@ -2,7 +2,7 @@ package policies_test
 
 import (
 	"errors"
-	"strings"
+	"maps"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
@@ -11,71 +11,80 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-func TestABadDayIsRepaired(t *testing.T) {
-	ctx, c := t.Context(), nodetest.Start(t, 1).Dial()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
+}
+
+// play runs one day's business on a new cluster. On the bad day, the rate is mistyped and applied in the middle of it.
+func play(t *testing.T, bad bool) policies.Insurer {
+	ctx, staff := t.Context(), policies.Insurer{Client: nodetest.Start(t, 1).Dial()}
 	set := func(key, value, run string) {
-		_, err := c.Put(ctx, client.Write{Key: key, Value: []byte(value), Overwrite: true, Run: run})
-		must(err)
+		_, err := staff.Client.Put(ctx, client.Write{Key: key, Value: []byte(value), Overwrite: true, Run: run})
+		must(t, err)
 	}
-	want := func(key, value string) {
-		t.Helper()
-		r, err := c.Get(ctx, key)
-		if must(err); string(r.Value) != value {
-			t.Errorf("%s is %s, want %s", key, r.Value, value)
-		}
+	must(t, staff.SetUp(ctx))
+	for key, value := range map[string]string{"rate": "2", "account/ann": "500", "account/bob": "2000", "account/cy": "400", "account/insurer": "0"} {
+		set(key, value, "")
 	}
-	wantOpen := func(id, keys string) {
-		t.Helper()
-		var open []string
-		for conflict, err := range c.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}) {
-			must(err)
-			open = append(open, conflict.Key)
-		}
-		if strings.Join(open, " ") != keys {
-			t.Errorf("the open conflicts are %v, want [%s]", open, keys)
-		}
+	must(t, staff.Issue(ctx, "1", policies.Policy{Holder: "ann", RenewsOn: "2028-03-01", Cover: 100_000}))
+	must(t, staff.Issue(ctx, "2", policies.Policy{Holder: "bob", RenewsOn: "2029-01-01", Cover: 50_000}))
+	if bad {
+		set("rate", "30", "new-rate")
+		must(t, policies.Insurer{Client: staff.Client, Run: "new-rate"}.Reprice(ctx))
 	}
-
-	// A good day.
-	staff := policies.Insurer{Client: c}
-	must(staff.SetUp(ctx))
-	set("rate", "2", "")
-	set("account/ann", "500", "")
-	set("account/insurer", "0", "")
-	must(staff.Issue(ctx, "1", policies.Policy{Holder: "ann", RenewsOn: "2028-03-01", Cover: 100_000}))
-	must(staff.Issue(ctx, "2", policies.Policy{Holder: "bob", RenewsOn: "2029-01-01", Cover: 50_000}))
-
-	// A bad one. The rate is mistyped and applied, and business goes on.
-	set("rate", "30", "new-rate")
-	must(policies.Insurer{Client: c, Run: "new-rate"}.Reprice(ctx))
-	must(staff.Issue(ctx, "3", policies.Policy{Holder: "cy", RenewsOn: "2028-07-01", Cover: 10_000}))
-	must(staff.SumRenewals(ctx, 2028))
-	want("due/2028", "3300")
+	must(t, staff.Issue(ctx, "3", policies.Policy{Holder: "cy", RenewsOn: "2028-07-01", Cover: 10_000}))
+	must(t, staff.SumRenewals(ctx, 2028))
+	for _, number := range []string{"1", "2", "3"} { // on the bad day Ann cannot pay, and the others pay too much
+		must(t, staff.Charge(ctx, number, 2027))
+	}
+	must(t, staff.Pay(ctx, "bob", "ann", 200))
 	if err := staff.Pay(ctx, "ann", "insurer", 3000); !errors.Is(err, policies.ErrNoFunds) {
 		t.Errorf("an overdraft got %v", err)
 	}
-	must(staff.Pay(ctx, "ann", "insurer", 200))
+	return staff
+}
+
+func books(t *testing.T, in policies.Insurer) map[string]string {
+	all := map[string]string{}
+	for r, err := range in.Client.Scan(t.Context(), client.ScanQuery{}) {
+		must(t, err)
+		all[r.Key] = string(r.Value)
+	}
+	return all
+}
+
+func TestABadDayEndsLikeAGoodOne(t *testing.T) {
+	ctx, good, staff := t.Context(), books(t, play(t, false)), play(t, true)
 
 	// The undo takes back the run's own changes, and lists what was built on them.
 	rollback, err := staff.Undo(ctx, "new-rate")
-	must(err)
-	want("policy/1", `{"holder":"ann","renews_on":"2028-03-01","cover":100000,"premium":200}`)
-	wantOpen(rollback.Id, "due/2028 policy/3")
+	must(t, err)
+	undone := books(t, staff)
+	if undone["policy/1"] != good["policy/1"] || undone["due/2028"] != "3300" || undone["arrears/1"] != "3000" || rollback.Counts.Open != 9 {
+		t.Errorf("the undo left %v, with the counts %v", undone, rollback.Counts)
+	}
 
-	// The same jobs run again with the right rate, the policies before their sum.
-	set("rate", "3", "right-rate")
-	repair := policies.Insurer{Client: c, Run: "right-rate", Resolves: rollback.Id}
-	must(repair.Reprice(ctx))
-	must(repair.SumRenewals(ctx, 2028))
-	wantOpen(rollback.Id, "")
-	want("policy/3", `{"holder":"cy","renews_on":"2028-07-01","cover":10000,"premium":30}`)
-	want("due/2028", "330")
-	want("account/ann", "300")
-	want("account/insurer", "200")
+	// A dry run says who was overcharged, and by how much.
+	report, err := staff.Replay(ctx, rollback.Id, true)
+	must(t, err)
+	deltas := map[string]string{}
+	for _, record := range report.Changed {
+		deltas[record.Key] = record.Fields[0].Delta
+	}
+	if deltas["account/bob"] != "1400" || deltas["account/ann"] != "-200" || report.Totals[client.ReplayField{Prefix: "account/", Path: "."}] != "0" || !maps.Equal(books(t, staff), undone) {
+		t.Errorf("the dry run gave %v and %v", deltas, report.Totals)
+	}
+
+	// The replay runs that work again, with the same functions.
+	_, err = staff.Replay(ctx, rollback.Id, false)
+	must(t, err)
+	if replayed := books(t, staff); !maps.Equal(replayed, good) {
+		t.Errorf("the bad day ends with %v, and the good one with %v", replayed, good)
+	}
+	for conflict, err := range staff.Client.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: rollback.Id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}) {
+		t.Errorf("%v is still open (%v)", conflict, err)
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/conflict/index"
+	"github.com/harbor-mutual/recant/internal/conflict/replay"
 	"github.com/harbor-mutual/recant/internal/control"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/guard"
@@ -258,6 +259,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	registerMarkMetrics(n.metrics, n.conflicts)
 	registerHedgeMetrics(n.metrics, recs)
 	indexes := query.New(query.Deps{Router: n.router, Budget: background, Records: recs, System: rollbacks.system, Terms: rollbacks.terms})
+	rollbacks.forReplays.Indexes = indexes
 	guards := guard.New(guard.Deps{
 		Router: n.router, Host: n.host, Budget: background, System: rollbacks.system, Terms: rollbacks.terms, Suspensions: rollbacks.Suspensions, Registry: n.metrics,
 	})
@@ -267,7 +269,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper, Standby: n.standby,
 		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
-		Evidence: notary, Backups: backups{n.backups, n.images, finished, rollbacks.Suspensions}, Rollbacks: rollbacks,
+		Evidence: notary, Backups: backups{n.backups, n.images, finished, rollbacks.Suspensions}, Rollbacks: rollbacks, Replays: replay.New(rollbacks.forReplays),
 		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 		Log: n.Log, SlowCall: n.SlowCall,
 	})

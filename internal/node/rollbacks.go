@@ -8,6 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/conflict/index"
 	"github.com/harbor-mutual/recant/internal/conflict/linked"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
+	"github.com/harbor-mutual/recant/internal/conflict/replay"
 	"github.com/harbor-mutual/recant/internal/conflict/resolve"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -39,6 +40,8 @@ type rollbackCalls struct {
 	system  *system.Records
 	terms   *term.Runner
 	indexes *index.Index
+	// forReplays lacks only the Indexes.
+	forReplays replay.Deps
 }
 
 // newRollbacks registers the handlers and tasks of rollbacks, conflicts and suspensions.
@@ -72,7 +75,8 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	repairs.AddRecordStep(rollback.Repair, store.RollbacksState)
 	repairs.AddRecordStep(resolve.Repair, store.RollbacksState)
 	repairs.OnGaps = requests.TraceGaps
-	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms, indexes}
+	forReplays := replay.Deps{Router: rt, Budget: b, Records: recs, Rollbacks: rollbacks, Lookup: history, Trace: traces, Lists: lists, Conflicts: indexes}
+	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms, indexes, forReplays}
 }
 
 func registerMarkMetrics(registry prometheus.Registerer, indexes *index.Index) {

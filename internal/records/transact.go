@@ -98,12 +98,15 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 		err := j.writer.Look(write.Key, func(version hlc.Timestamp, value []byte) {
 			all.note(write.Key, write.IfVersion, version, j.weigh(write, store.Record{Version: version, Value: value}))
 			m.head, size = version, size+footprint.OfWrite(write, j.subject, len(value)).Rows()
+			if write.Finding.GetLarge() && all.unfit == nil {
+				size += j.indexWeight(write, value)
+			}
 		})
 		if err != nil {
 			return nil, err
 		}
 		m.delta, j.delta, m.hasDelta = j.delta, m.delta, j.hasDelta
-		if m.head != 0 && !write.Overwrite {
+		if m.head != 0 && !write.Overwrite && !write.Finding.GetLarge() {
 			all.reads = append(all.reads, change.Ref{Key: write.Key, Version: m.head})
 		}
 	}
@@ -121,6 +124,16 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 	all.reads, all.bytes = change.SortRefs(change.AppendRefs(all.reads, t.Reads)), size
 	all.unfit = cmp.Or(all.unfit, checkSize(size, len(t.Writes), all.reads))
 	return all, nil
+}
+
+// indexWeight counts a large repair's rows in indexes toward its size, so that they stay within a unit's. It follows weigh.
+func (j *judge) indexWeight(write *recantpb.Write, old []byte) int {
+	value := write.Value
+	if write.Op == recantpb.Op_OP_PATCH {
+		j.value, _ = delta.Apply(j.value[:0], old, j.delta) // the delta was made from that value
+		value = j.value
+	}
+	return j.writer.Catalog().RowBytes(write.Key, old, value) / (recantpb.MaxUnitIndexBytes / recantpb.MaxTransactionBytes)
 }
 
 func judgeCheck(check *recantpb.Ref, head store.Record) (unfit *recantpb.Error) {

@@ -58,6 +58,7 @@ func (a *api) describe() *grpc.ServiceDesc {
 			unary(a, "SetGuard", s.SetGuard),
 			unary(a, "ListGuards", s.ListGuards),
 			unary(a, "DeleteGuard", s.DeleteGuard),
+			unary(a, "Replay", s.Replay),
 			unary(a, "TryGuard", s.TryGuard),
 			unary(a, "SetSuspension", s.SetSuspension),
 			unary(a, "ListSuspensions", s.ListSuspensions),

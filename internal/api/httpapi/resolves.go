@@ -26,6 +26,7 @@ func (h *handler) resolveCalls() []route {
 		bind(h, post, rollback+"/conflicts", aboutRollback(apijson.DecodeListConflicts), s.ListConflicts),
 		bind(h, get, rollback+"/path/{name...}", fromURL(pathRequest), s.GetConflictPath),
 		bind(h, post, rollback+"/resolve", aboutRollback(apijson.DecodeResolve), h.resolve),
+		bind(h, post, rollback+"/replay", aboutRollback(apijson.DecodeReplay), s.Replay),
 		bind(h, post, rollback+"/resolutions", aboutRollback(apijson.DecodeCreateResolution), s.CreateResolution),
 		bind(h, get, rollback+"/resolutions", fromURL(resolutionsRequest), s.ListResolutions),
 		bind(h, get, job, fromURL(resolutionRequest), s.GetResolution),

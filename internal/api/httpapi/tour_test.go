@@ -72,6 +72,7 @@ func visitConflicts(t *tour, rollback string) {
 		t.Errorf("a filter in the body passes %v, and counts %v; want one conflict", listed, counted)
 	}
 	t.call("GET %s/path/derived", rollback)
+	t.call(`POST %s/replay {"dry_run":true,"cursor":%q}`, rollback, t.call(`POST %s/replay {"dry_run":true}`, rollback)["cursor"])
 	t.call(`POST %s/resolve {"key":"edited","action":"merge","if_version":%q,"reason":"checked"}`, rollback, t.call("GET /v1/records/edited")["version"])
 
 	resolve := func() string {

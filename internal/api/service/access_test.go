@@ -89,6 +89,7 @@ func accessTable(id string, past hlc.Timestamp) []access {
 		{anyRole, "any", "GET /v1/indexes", &pb.ListIndexesRequest{}},
 		{"operator", "any", "DELETE /v1/indexes/none", &pb.DeleteIndexRequest{Name: "none"}},
 		{"operator", "p/", `PUT /v1/guards/any {"prefix":"p/","rule":"true"}`, &pb.SetGuardRequest{Guard: &pb.Guard{Name: "any", Prefix: new("p/"), Rule: "true"}}},
+		{"", "any", "POST " + rollback + `/replay {"dry_run":true}`, &pb.ReplayRequest{Id: id, DryRun: true}}, // no one role is enough
 		{anyRole, "any", "GET /v1/guards", &pb.ListGuardsRequest{}},
 		{"operator", "any", "DELETE /v1/guards/none", &pb.DeleteGuardRequest{Name: "none"}},
 		{"auditor operator", "p/", `POST /v1/guards/try {"prefix":"p/","rule":"false"}`, &pb.TryGuardRequest{Guard: &pb.Guard{Prefix: new("p/"), Rule: "false"}}},

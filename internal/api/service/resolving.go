@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -46,6 +47,14 @@ func (c Caller) checkResolves(w *recantpb.Write) error {
 	return cmp.Or(
 		about("resolves", checkRollbackID(w.Resolves)),
 		require(conditional && !w.Overwrite && !w.Unconditional, "with resolves, give if_version, the version that you looked at, and no overwrite or unconditional"))
+}
+
+// mostWrites lets a repair be as large as a linked set.
+func (s *Service) mostWrites(t *recantpb.TransactRequest) int {
+	if len(t.Writes) > recantpb.MaxTransactionWrites && (t.Resolves != "" || slices.ContainsFunc(t.Writes, hasResolves)) && s.deps.Router.Layout().Has(format.LargeRepairs) {
+		return recantpb.MaxUnitKeys
+	}
+	return recantpb.MaxTransactionWrites
 }
 
 // shareResolves gives all of a transaction's writes the rollback that it, or one of them, names.

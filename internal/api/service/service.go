@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/contain"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/replay"
 	"github.com/harbor-mutual/recant/internal/guard"
 	"github.com/harbor-mutual/recant/internal/query"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -35,6 +36,7 @@ type Deps struct {
 	Records    Records
 	Indexes    *query.Indexes
 	Guards     *guard.Guards
+	Replays    *replay.Replays
 	Audits     Audits
 	Rollbacks  Rollbacks
 	Cluster    Cluster

@@ -61,7 +61,7 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		}
 		refusal := s.shareIntent(t)
 		if refusal == nil {
-			newest[i], refusal = c.prepareTransaction(t, func(open []readset.Doubt) { doubts = doubts.with(i, open) })
+			newest[i], refusal = c.prepareTransaction(t, s.mostWrites(t), func(open []readset.Doubt) { doubts = doubts.with(i, open) })
 		}
 		if refusal != nil {
 			refusals.refuseIf(i, refusal)
@@ -115,11 +115,11 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 
 // prepareTransaction does to each write what prepare does, and gives it the transaction's run and reason. What one write
 // declares, all do: each gets all the scans, and t.Reads all the reads. It returns the newest version among those.
-func (c Caller) prepareTransaction(t *recantpb.TransactRequest, leaveOpen func([]readset.Doubt)) (newest hlc.Timestamp, _ error) {
+func (c Caller) prepareTransaction(t *recantpb.TransactRequest, mostWrites int, leaveOpen func([]readset.Doubt)) (newest hlc.Timestamp, _ error) {
 	shared := recantpb.Write{Reads: t.Reads, Scans: t.Scans, ReadSets: t.ReadSets}
 	if err := cmp.Or(
 		require(t.Items() > 0, "a transaction needs a write or a check"),
-		checkCount("writes in the transaction", len(t.Writes), recantpb.MaxTransactionWrites),
+		checkCount("writes in the transaction", len(t.Writes), mostWrites),
 		checkCount("checks in the transaction", len(t.Checks), recantpb.MaxTransactionChecks),
 		checkIdempotencyKey(len(t.IdempotencyKey)), shareResolves(t),
 	); err != nil {

@@ -29,7 +29,7 @@ var encodeOptions = json.JoinOptions(
 		as(listedConflictForm), as(conflictsForm), as(conflictDetailForm),
 		as(suspensionForm), as(suspensionsForm), as(tokenForm), as(signInChangeForm), as(vouchForm), as(recoveryPlanForm), as(recoveredForm), as(standbyStatusForm),
 		guardForms,
-		resolveForms, as(indexForm), as(indexesForm), as(deletedIndexForm),
+		resolveForms, as(replayForm), as(indexForm), as(indexesForm), as(deletedIndexForm),
 		as(routesForm), as(statusForm), as(joinTokenForm), as(nodeProgressForm), as(settingsForm), as(finalizedForm), as(partitionsForm),
 	)),
 )

@@ -24,6 +24,8 @@ const (
 
 	// MarkedPlans adds plans that mark their damage, with their rows and calls, and if_clean on writes.
 	MarkedPlans Feature = 5
+	// LargeRepairs lets a transaction that settles conflicts have as many writes as a linked set has keys.
+	LargeRepairs Feature = 5
 	// RetracedPlans is a second trace of each plan that was made before format 4.
 	RetracedPlans Feature = 5
 	// KeptSearches lets a new driver go on with the search that the groups hold.

@@ -48,8 +48,17 @@ func (s *Index) Open(ctx context.Context, r *replica.Replica, scope *pb.Scope, j
 
 // Keys yields, in order, the listed keys that have the filter's prefix, among a few others.
 func (d *View) Keys(from string) iter.Seq2[*trace.History, error] {
+	return d.paced(trace.Listed(d.rows, d.Filter.GetPrefix(), from, d.AsOf))
+}
+
+// Traced yields, in order, all the keys with a prefix that the trace knows of, listed or not.
+func (d *View) Traced(prefix, from string) iter.Seq2[*trace.History, error] {
+	return d.paced(trace.Histories(d.rows, prefix, from, d.AsOf))
+}
+
+func (d *View) paced(histories iter.Seq2[*trace.History, error]) iter.Seq2[*trace.History, error] {
 	return func(yield func(*trace.History, error) bool) {
-		for h, err := range trace.Listed(d.rows, d.Filter.GetPrefix(), from, d.AsOf) {
+		for h, err := range histories {
 			if err == nil {
 				err = d.Job.Step(d.Ctx)
 			}

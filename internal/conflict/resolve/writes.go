@@ -103,12 +103,18 @@ type examination struct {
 // that it replaces, so any that stayed an edit would become a new conflict.
 func (x *examination) giveFindings(ctx context.Context, unit []*recantpb.Write) (err error) {
 	settles := slices.ContainsFunc(unit, func(w *recantpb.Write) bool { return x.keys[w.Key].GetConflict() != nil })
+	large, written := len(unit) > recantpb.MaxTransactionWrites, make(map[string]bool, len(unit))
+	for _, w := range unit {
+		written[w.Key] = true
+	}
 	for _, w := range unit {
 		e := x.keys[w.Key]
-		w.Finding = &recantpb.ConflictFinding{Head: e.GetHead(), Settles: settles, Reads: olderReads(e.GetDraft()), Onset: e.GetDraft().GetOnset()}
-		if e.GetConflict() == nil && !x.mayWrite {
+		w.Finding = &recantpb.ConflictFinding{Head: e.GetHead(), Settles: settles, Reads: olderReads(e.GetDraft()), Onset: e.GetDraft().GetOnset(), Large: large}
+		if large && !settles {
+			w.Finding.Refusal = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "the transaction settles no conflict, so it may have only %d writes", recantpb.MaxTransactionWrites)
+		} else if e.GetConflict() == nil && !x.mayWrite {
 			w.Finding.Refusal = recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "rollback %s has no open conflict on %.100q, and any other write needs the writer role", w.Resolves, w.Key)
-		} else if w.Finding.Refusal, err = x.checkWhole(ctx, e, unit); err != nil {
+		} else if w.Finding.Refusal, err = x.checkWhole(ctx, e, written); err != nil {
 			return err
 		}
 	}
@@ -116,7 +122,7 @@ func (x *examination) giveFindings(ctx context.Context, unit []*recantpb.Write) 
 }
 
 // checkWhole refuses a unit that leaves out a conflict which is linked to one of its own. It names no other key, as that may be beyond the token.
-func (x *examination) checkWhole(ctx context.Context, e *pb.Examined, unit []*recantpb.Write) (_ *recantpb.Error, err error) {
+func (x *examination) checkWhole(ctx context.Context, e *pb.Examined, written map[string]bool) (_ *recantpb.Error, err error) {
 	if len(e.GetMembers()) == 0 && !e.GetTooMuch() {
 		return nil, nil
 	}
@@ -129,9 +135,7 @@ func (x *examination) checkWhole(ctx context.Context, e *pb.Examined, unit []*re
 			x.sets.Store(member.GetKey(), set)
 		}
 	}
-	if set.TooLarge || slices.ContainsFunc(set.Keys, func(other *pb.Examined) bool {
-		return !slices.ContainsFunc(unit, func(w *recantpb.Write) bool { return w.Key == other.GetKey() })
-	}) {
+	if set.TooLarge || slices.ContainsFunc(set.Keys, func(other *pb.Examined) bool { return !written[other.GetKey()] }) {
 		return recantpb.Invalidf("a transaction links %.100q to other conflicts; write them all in one transaction, "+
 			"or use the action set with others (--others) or alone (--alone)", e.GetKey()), nil
 	}

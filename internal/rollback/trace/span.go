@@ -236,6 +236,14 @@ func (h *History) Onset(asOf hlc.Timestamp) hlc.Timestamp {
 // FirstChanged returns when the key first took a state. It must have had one.
 func (h *History) FirstChanged() hlc.Timestamp { return h.spans[0].from }
 
+// Began returns when the key first took a state, or zero.
+func (h *History) Began() hlc.Timestamp {
+	if len(h.spans) == 0 {
+		return 0
+	}
+	return h.spans[0].from
+}
+
 // LastChanged returns when the key last took a new state, or zero.
 func (h *History) LastChanged() hlc.Timestamp {
 	if len(h.spans) == 0 {

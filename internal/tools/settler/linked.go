@@ -18,7 +18,7 @@ type heldRows map[string]intake.Row
 // take removes a row's set if all of it is there and one transaction can write it. Otherwise it removes only the row, and says why.
 func (left heldRows) take(row intake.Row, d *recantpb.ConflictDetail) ([]intake.Row, error) {
 	set, key := []intake.Row{row}, row.Write.Key
-	if delete(left, key); d.GetMoreLinked() || len(d.GetLinked()) >= recantpb.MaxTransactionWrites {
+	if delete(left, key); d.GetMoreLinked() {
 		return set, recantpb.Invalidf("transactions link %.100q to more conflicts than one can write, so use an action; %s", key, orAlone)
 	}
 	for _, c := range d.GetLinked() {

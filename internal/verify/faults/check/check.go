@@ -43,6 +43,7 @@ func promises() []promise {
 		{"exact-conflicts", (*checker).exactConflicts, true},
 		{"suspension-holds", (*checker).suspensionHolds, true},
 		{"guards-hold", (*checker).guardsHold, false},
+		{"replays-agree", (*checker).replaysAgree, false},
 		{"plans-mark", (*checker).plansMark, false},
 		{"pause-holds", (*checker).pauseHolds, true},
 		{"operators-calls-once", (*checker).operatorsCallsOnce, false},

@@ -168,6 +168,7 @@ func rollbackSpoilers() []spoiler {
 		{"exact-conflicts", "a cause outside the scan", func(s *scene) { s.list(s.total(&pb.ScanRange{Prefix: "x", AsOf: s.zBad.Version}), s.zBad) }},
 		{"suspension-holds", "a suspended actor's write", func(s *scene) { s.put("late", "job", nil) }},
 		{"guards-hold", "a write that the guard forbids", func(s *scene) { s.Rulings = []*history.Ruling{{Run: "only", Trials: []*history.Write{s.writes[s.w]}}} }},
+		{"replays-agree", "a day that differs", func(s *scene) { s.Days = []string{"", "a balance differs"} }},
 		{"guards-hold", "a breach of no guard", func(s *scene) { s.refused.Attempts[0].Err.Code = pb.Code_CODE_GUARD_VIOLATED }},
 		{"plans-mark", "a target with no mark", func(s *scene) { s.rollback.ToRevert = []*pb.Record{{Key: "x"}} }},
 		{"pause-holds", "a revert in a pause", func(s *scene) { s.rollback.PausedFrom, s.rollback.PausedTo = s.y.Version, s.revert.Version }},

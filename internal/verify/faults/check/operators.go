@@ -74,3 +74,11 @@ func (c *checker) plansMark() {
 		}
 	}
 }
+
+func (c *checker) replaysAgree() {
+	for _, wrong := range c.Days {
+		if !c.holds(wrong == "") {
+			c.failf("%s", wrong)
+		}
+	}
+}

@@ -29,7 +29,9 @@ type History struct {
 	Rollbacks    []*Rollback
 	Switches     []*Switch
 	Rulings      []*Ruling
-	Terms        []*Terms
+	// Days has, for each day that was played, undone and replayed, what was wrong with it, or "".
+	Days  []string
+	Terms []*Terms
 	// Failures has each call that failed in whole or in part, other than by a write's condition.
 	Failures []*Failure
 

@@ -92,6 +92,8 @@ type Mix struct {
 	OperatorPause time.Duration
 	// Wardens change a guard, at the operators' pace, and see what it lets through.
 	Wardens int
+	// Insurers play a day with a bad job, undo that and replay, at the same pace.
+	Insurers int
 	// Jobs read JobBatch of the JobKeys records in key order, and write them back conditionally.
 	Jobs              int
 	JobPause          time.Duration
@@ -126,7 +128,7 @@ func Light() Mix {
 		Auditors: 2, AuditorPause: 200 * time.Millisecond,
 		Clerks: 2, ClerkPause: 200 * time.Millisecond,
 		Browsers: 2, BrowserPause: 60 * time.Millisecond,
-		Operators: 1, Wardens: 1, OperatorPause: 200 * time.Millisecond,
+		Operators: 1, Wardens: 1, Insurers: 1, OperatorPause: 200 * time.Millisecond,
 		Jobs: 1, JobPause: 500 * time.Millisecond, JobBatch: 20, JobKeys: 100, JobValueBytes: 300,
 		StoryKeys: 40, StoryPause: 200 * time.Millisecond,
 	}
@@ -139,7 +141,7 @@ func Heavy() Mix {
 		Auditors: 3, AuditorPause: 150 * time.Millisecond,
 		Clerks: 3, ClerkPause: 150 * time.Millisecond,
 		Browsers: 3, BrowserPause: 30 * time.Millisecond,
-		Operators: 2, Wardens: 1, OperatorPause: 150 * time.Millisecond,
+		Operators: 2, Wardens: 1, Insurers: 1, OperatorPause: 150 * time.Millisecond,
 		Jobs: 3, JobPause: 400 * time.Millisecond, JobBatch: 500, JobKeys: 20_000, JobValueBytes: 1000,
 		StoryKeys: 2000, StoryPause: 300 * time.Millisecond, Resolves: true,
 		ProbeEvery: 50 * time.Millisecond,
@@ -260,7 +262,7 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 	}
 	m := r.Mix
 	if r.Loses && r.h.Recovery == nil {
-		m.StoryKeys, m.Operators, m.Wardens = 0, 0, 0
+		m.StoryKeys, m.Operators, m.Wardens, m.Insurers = 0, 0, 0, 0
 	}
 	repeat(m.Staff, m.StaffPause, (*caller).actAsStaff)
 	repeat(m.Auditors, m.AuditorPause, (*caller).actAsAuditor)
@@ -276,6 +278,7 @@ func (r *run) sendTraffic(ctx context.Context, porter *porter, following *feed) 
 	repeat(m.Browsers, m.BrowserPause, (*caller).actAsBrowser)
 	repeat(m.Operators, m.OperatorPause, (*caller).actAsOperator)
 	repeat(m.Wardens, m.OperatorPause, (*caller).actAsWarden)
+	repeat(m.Insurers, m.OperatorPause, (*caller).actAsInsurer)
 	repeat(m.Tellers, m.TellerPause, (*caller).actAsTeller)
 	repeat(m.Seekers, m.SeekerPause, (*caller).actAsSeeker)
 	repeat(min(m.Seekers, 1), m.SeekerPause, (*caller).actAsIndexer)

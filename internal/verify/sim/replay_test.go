@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/verify/twodays"
+)
+
+// playDays plays some random days. RECANT_REPLAY_DAYS plays so many others instead.
+func playDays(t *testing.T, days int, prepare func(s *scenario, d *twodays.Day) (stop func())) {
+	first := uint64(1)
+	if more, err := strconv.Atoi(os.Getenv("RECANT_REPLAY_DAYS")); err == nil {
+		days, first = more, rand.Uint64N(1e9)
+	}
+	for seed := first; seed < first+uint64(days); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runScenario(t, fourGroups(), func(s *scenario) {
+				config := client.Config{Token: s.token, DialOptions: []grpc.DialOption{grpc.WithContextDialer(s.callers.Dial)}}
+				for _, m := range s.machines {
+					config.Addrs = append(config.Addrs, m.address())
+				}
+				c, err := client.Dial(s.t.Context(), config)
+				if err != nil {
+					s.t.Fatal(err)
+				}
+				defer c.Close()
+				ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Minute)
+				defer cancel()
+				d := &twodays.Day{Client: c, Name: "day", Seed: seed, Customers: 3 + int(seed%4)*4, Steps: 80, Lookups: seed%3 == 0, Live: seed%2 == 0}
+				defer prepare(s, d)()
+				if report, err := d.Play(ctx); err != nil {
+					s.t.Fatalf("%v\nleft open: %v", err, report)
+				} else if len(report.Changed) == 0 {
+					s.t.Log("the replay had nothing to change")
+				}
+			})
+		})
+	}
+}
+
+func TestADayThatIsUndoneAndReplayedEqualsOneWithoutTheJob(t *testing.T) {
+	playDays(t, 6, func(*scenario, *twodays.Day) func() { return func() {} })
+}
+
+// The replay's few turns are soon over, so faults come by the millisecond.
+func TestAReplayOutlivesKillsCutsAndASplit(t *testing.T) {
+	slow.Test(t)
+	playDays(t, 6, func(s *scenario, d *twodays.Day) func() {
+		var faults sync.WaitGroup
+		d.BeforeReplay = func() {
+			faults.Go(func() {
+				rng := rand.New(rand.NewPCG(d.Seed, 2))
+				if d.Seed%3 == 1 {
+					s.splitInto(8)
+				}
+				for range 4 {
+					time.Sleep(time.Duration(rng.IntN(400)) * time.Millisecond)
+					m := s.machines[rng.IntN(len(s.machines))]
+					mend := m.start
+					if rng.IntN(3) == 0 {
+						mend = s.isolate(m)
+					} else {
+						m.killAtOnce()
+					}
+					time.Sleep(time.Duration(rng.IntN(2000)) * time.Millisecond)
+					mend()
+				}
+			})
+		}
+		return faults.Wait
+	})
+}

@@ -1,0 +1,44 @@
+# Replay
+
+## The problem
+
+A job multiplied 13,357 premiums by ten while clerks took payments. The undo took 0.5 s and left 4,651 conflicts. A bulk merge settled 15%, and 46% of the listed records had been right all along. The rest took a program that knew the mistake.
+
+## The design
+
+**A key's good value at any moment is a function of history.** Skip the targets. A later change whose inputs are the same stands as it is, and any other is run again. Nothing is stored but the resolves, so a lost session, a crash or a second replay only repeats work.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What is a set? | All conflicts joined by a transaction or a tainted read, as first planned; or by transactions alone | Transactions alone. One total that scans every policy would join the whole day in one set, past any limit. A reader needs only its input's good value at that time, which can be worked out again whether or not that key has been settled |
+| Where does the logic run? | The node hands over a set, and each client keeps a view; or the node calls the client back for each function | Calls back. The view, scans, growth and merges are then written once. A client has about 200 lines. The price is a round trip for each link of a chain, shared by all the chains of a batch |
+| How does a function read what it did not the first time? | A call to the node from inside the function; or end the run and make it again | Make it again. Misses are batched, and the client needs no threads |
+| One sweep of all history in order, as Retro does? | | No. Its cost follows the history, and it holds all the damage at once. Batches of 5,000 conflicts load only what they depend on |
+| How large may a set be? | 1,000 keys; or 1,000 that change | Those that change. The others are settled one by one afterwards, which changes no value. On a retry they are also left out, so that a busy key that was right does not hold up the rest |
+| What if the reply with a report is lost? | Store the reports; or read them from history | The cursor has the page and the run. The page is loaded again, and resolves with that run are reported from history |
+
+None of the other options was built, so there are no numbers for them.
+
+## Strays
+
+A rerun may write a key that the first run did not. The trace has flagged none of that key's later readers. So they are looked up, in the index of reads and among the scanners, and become steps. All the keys that are swayed so are one set, since no list would remember a part that a crash left out.
+
+- **A read of a key that never existed left no trace,** so its reader could not be found. Work with an intent now declares it as version 1.
+- **A later batch must find an earlier stray,** as it may need that key's value from before the resolve. The resolve declares version 1 of the keys that lead to it, and loading it loads those. A dry run keeps the same links in memory.
+- A resolve declares what the rerun newly read, so other rollbacks and later strays find it. A new scan is declared as of moment 1, which taints nothing.
+
+## Limits
+
+- A reader that does not check its read (a peek, an edit or a scan) may read a swayed key before the resolve, and commit after the replay's last look. It is not flagged.
+- A lookup depends on every damaged key under its prefix, as any of them may belong in it. With over about 150,000 of those it is `too_large`.
+- A scan is given whole, even to a function that stops at its first row.
+- A total that every payment adds to joins them all in one set.
+- Declaring a tainted version would taint the resolve. So a set that newly reads another set's computed value declares only the good version that this came from.
+
+## Tests
+
+`internal/verify/twodays` plays a random day and compares it with the same intents run in memory. The simulation and the fault suite both use it.
+
+## Speed
+
+`BenchmarkReplay` in `internal/conflict/replay` times both clients.

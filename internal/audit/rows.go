@@ -201,8 +201,8 @@ func prefetch(ctx context.Context, job *budget.Job, g *store.Group, past *store.
 		return past.Gather(versions, befores), nil
 	}
 	job.Pause()
-	g.PrefetchSpare(versions)
-	return 0, job.Step(ctx)
+	held = past.GatherSpare(versions)
+	return held, job.Step(ctx)
 }
 
 // firstArchivedRows are fetched before any row's size is known. What does not fit would cross the archive's link for nothing.

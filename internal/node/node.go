@@ -154,7 +154,7 @@ func (p *process) withStore(background *budget.Budget, use func(Options, *store.
 	o.Store.ActiveFormat = func() cluster.Format { return view.Layout().ActiveFormat() }
 	o.Store.OnFormat = view.Shown
 	o.Store.Archive = newArchive(o, view, background)
-	o.Store.Rest = background.Rest
+	o.Store.Rest, o.Store.Strained = background.Rest, background.Strained
 	st, err := store.Open(o.FS, o.FS.PathJoin(o.Dir, storeDir), view.Layout().SeatsOn(p.identity.Self), o.Store)
 	if err != nil {
 		return err

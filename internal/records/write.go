@@ -284,7 +284,9 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 	}
 	var settled []Settled
 	proposal, err := r.ProposeAfter(ctx, priority, prefetch, func(w *store.Writer) error {
-		w.Raise(hlc.Timestamp(req.After))
+		if w.Raise(hlc.Timestamp(req.After)); req.Bulk {
+			w.ForJob()
+		}
 		j := newJudge(w, req.Subject, s.Outcomes(r, w))
 		defer j.release()
 		if err := s.sweep(r.ID(), j.outcomes); err != nil {

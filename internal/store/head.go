@@ -18,6 +18,9 @@ type openKey struct {
 	size  int
 	sized bool
 	tip   tip
+	// passes says that Look has left the key out of the cache, and has kept the head's value here.
+	passes bool
+	value  []byte
 }
 
 // openKey makes key the open one.
@@ -26,7 +29,7 @@ func (w *Writer) openKey(key string) (_ *openKey, err error) {
 	if k.isOpen && k.key == key {
 		return k, nil
 	}
-	k.key, k.hash, k.sized = key, w.seeds.hash(key), false
+	k.key, k.hash, k.sized, k.passes = key, w.seeds.hash(key), false, false
 	k.tip.clear()
 	// Whatever is being applied is in the overlay, so the cache may be asked without the group's lock.
 	var known bool
@@ -57,7 +60,9 @@ func (w *Writer) Look(key string, look func(version hlc.Timestamp, value []byte)
 		if err != nil {
 			return w.group.notice(err)
 		}
-		if value != nil { // for the edit that is likely to follow
+		if k.passes = w.forJob && (k.head == 0 || w.reader.kit.version == k.head) && w.group.store.letsPass(); k.passes {
+			k.value = append(k.value[:0], value...)
+		} else if value != nil { // for the edit that is likely to follow
 			w.group.store.values.putLabelled(k.hash, &valueLabel{version: k.head, commit: w.reader.chain[0].commit, writer: w.id, actor: w.reader.chain[0].actor}, value, w.id)
 		}
 		look(k.head, value)
@@ -90,7 +95,9 @@ func (w *Writer) headValue(k *openKey) (value []byte, err error) {
 // edited returns what a delta makes of the open key's value.
 func (w *Writer) edited(k *openKey, d delta.Delta) (value []byte, err error) {
 	apply := func(_ hlc.Timestamp, old []byte) { w.value, err = delta.Apply(w.value[:0], old, d) }
-	if !w.lookInCache(k, apply) {
+	if k.passes {
+		apply(k.head, k.value)
+	} else if !w.lookInCache(k, apply) {
 		old, err := w.headValue(k)
 		if err != nil {
 			return nil, err

@@ -101,6 +101,9 @@ func (s headSeeds) hashVersion(version hlc.Timestamp) keyHash {
 	return keyHash{maphash.Comparable(s[0], version), maphash.Comparable(s[1], version)}
 }
 
+// hashCopy tells a version's copy from its kit.
+func (s headSeeds) hashCopy(version hlc.Timestamp) keyHash { return s.hashVersion(^version) }
+
 // headCache maps keys to their newest versions. It is the only index of the heads that no checkpoint
 // has stored yet, so it forgets none of those: they spill from a full set into a map.
 type headCache struct {

@@ -136,7 +136,7 @@ func (r *reader) open(version hlc.Timestamp) bool {
 		b.clear()
 	}
 	g.readKits([]hlc.Timestamp{version}, func(_ hlc.Timestamp, encoded []byte) {
-		g.store.kits.putRecord(seeds, version, encoded)
+		g.store.kits.putKit(seeds, version, encoded)
 		b.encoded = append(b.encoded[:0], encoded...)
 		b.decode(version)
 	})

@@ -100,9 +100,14 @@ func TestAFloorGivesItsKitsTheirCopies(t *testing.T) {
 	must(g.claim(0))(t) // so that the later kits are in a part that the floor leaves alone
 	s.run(t, keys/2)
 	followAll(t, g)
-	check(t, g.RaiseFloor(floor, noStep)) // which leaves the kits as they were in the cache
+	must(g.claim(0))(t)
+	before, _ := kitsOf(t, g)
+	check(t, g.RaiseFloor(floor, noStep))
 	g.store.values.forget()
-	g.store.copies.forget()
+	g.store.kits.forget()
+	for version, kit := range before { // the cache has the kits as they were, and no copies
+		g.store.kits.putKit(g.seeds(), version, kit)
+	}
 	named := kitsNamingCopies(t, g)
 	same(t, "some kits have no copy, and all of those are above the floor", len(named) > 0 && named[0] > floor, true)
 

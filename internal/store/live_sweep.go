@@ -44,13 +44,16 @@ func (g *Group) sweepIfDue() error {
 	if !g.canTend() || now.Before(l.notBefore) || !l.following.try() {
 		return nil
 	}
-	quiet, chain, next := g.quiet(), l.chain, l.next
+	quiet, chain, next, inherited := g.quiet(), l.chain, l.next, l.inherited(settle)
 	l.following.give()
 
 	floor, durable := g.Floor(), g.Durable().Stamp
 	plan := sweep{span: Range{floor, durable}, share: busyShare, thrifty: !g.eager()}
 	if !plan.thrifty {
 		settle /= quietDivisor
+	}
+	if !plan.thrifty && !quiet {
+		plan.fillAfter = inherited
 	}
 	if copyLimitOf(g) != anyCopy {
 		plan.share = leanShare
@@ -63,7 +66,7 @@ func (g *Group) sweepIfDue() error {
 	if quiet {
 		plan.fillUpTo, plan.share = next, quietShare
 	}
-	if first, err := g.columns[metaColumn].BlockOf(0); !g.store.hasRoom() || err == nil && plan.fillUpTo < first {
+	if first, err := g.columns[metaColumn].BlockOf(0); !g.store.hasRoom() || !quiet && g.store.opts.Strained() || err == nil && plan.fillUpTo < first {
 		plan.fillUpTo = 0
 	}
 	parts := l.files.Parts()
@@ -93,6 +96,18 @@ func (g *Group) sweepIfDue() error {
 	return err
 }
 
+// inherited returns the time up to which a busy leader leaves its gaps for now. To fill one costs as many reads as it
+// will spare, just when the node has more to do, and most groups go back to their own leader within minutes. See journal/new-leaders.md.
+func (f *follower) inherited(settle time.Duration) hlc.Timestamp {
+	switch {
+	case f.eagerSince.IsZero():
+		return hlc.Max
+	case time.Since(f.eagerSince) < settle:
+		return f.eagerFrom
+	}
+	return 0
+}
+
 // pacer returns a sweep's step.
 func (g *Group) pacer(quiet bool) func() error {
 	began := time.Now()
@@ -117,9 +132,9 @@ func (g *Group) pacer(quiet bool) func() error {
 
 // sweep is one pass over a range of the live state.
 type sweep struct {
-	// Parts that are not wholly within span are left alone, and so are gaps above fillUpTo.
-	span     Range
-	fillUpTo hlc.Timestamp
+	// Parts that are not wholly within span are left alone, and so is what gaps have outside fillAfter and fillUpTo.
+	span                Range
+	fillAfter, fillUpTo hlc.Timestamp
 	// thrifty leaves all the gaps, unless the group affords kits for its heads.
 	thrifty bool
 	// wanted is the versions to keep, in order.
@@ -143,8 +158,8 @@ type piece struct {
 func (s *sweep) pieces(parts []live.Part) (pieces []piece) {
 	at := s.span.After
 	addGap := func(upTo hlc.Timestamp) {
-		if upTo = min(upTo, s.fillUpTo, s.span.UpTo); upTo > at {
-			pieces = append(pieces, piece{live.Part{After: at, UpTo: upTo}, true})
+		if gap := (live.Part{After: max(at, s.fillAfter), UpTo: min(upTo, s.fillUpTo, s.span.UpTo)}); gap.UpTo > gap.After {
+			pieces = append(pieces, piece{gap, true})
 		}
 	}
 	for _, p := range parts {

@@ -13,7 +13,9 @@ const leastLoanBytes = 1 << 10
 // They hold up nobody, however long they last. The zero value has none.
 type Loans struct {
 	// PackIn, if it is set, is for the values that nobody has needed whole. Those may then come as Record.Packed.
-	PackIn  Room
+	PackIn Room
+	// ForJob says that a job is reading.
+	ForJob  bool
 	cache   *valueCache
 	entries []*valueEntry
 }
@@ -43,7 +45,7 @@ func (b Batch) Borrow(loans *Loans, keep Keep, i int) (Record, error) {
 			return record, nil
 		}
 	}
-	return readRecord(b.group, keep, loans.PackIn, b.keys[i], hlc.Max)
+	return readRecord(b.group, keep, loans, b.keys[i], hlc.Max)
 }
 
 // borrow is get, but lends a long value, and then returns its entry too. With packIn, a value may come packed.

@@ -47,13 +47,20 @@ func (b *gatheredRecords) find(column int, version hlc.Timestamp) []byte {
 // its next call or Release, so it pushes nothing out of the caches. It returns how many bytes that is.
 func (p *Past) Gather(versions []hlc.Timestamp, befores bool) int {
 	p.Release()
+	return p.gatherMore(versions, befores)
+}
+
+// gatherMore is Gather, but keeps what p holds.
+func (p *Past) gatherMore(versions []hlc.Timestamp, befores bool) int {
 	g, floor := p.group, p.group.Floor()
 	if versions[0] <= floor {
 		g.PrefetchChanges(versions, befores)
 		return 0
 	}
-	b := gatheredPool.Get().(*gatheredRecords)
-	p.gathered = b
+	if p.gathered == nil {
+		p.gathered = gatheredPool.Get().(*gatheredRecords)
+	}
+	b := p.gathered
 	var copies []hlc.Timestamp
 	for versions = slices.Clone(versions); len(versions) > 0; befores = false {
 		g.columns[dataColumn].Gather(versions, func(version hlc.Timestamp, record []byte) { b.keep(dataColumn, version, record) })
@@ -74,7 +81,7 @@ func (p *Past) Gather(versions []hlc.Timestamp, befores bool) int {
 	seeds := g.seeds()
 	g.columns[copyColumn].Gather(copies, func(version hlc.Timestamp, record []byte) {
 		if !b.keep(copyColumn, version, record) {
-			g.store.copies.putRecord(seeds, version, record)
+			g.store.kits.putCopy(seeds, version, record)
 		}
 	})
 	return len(b.bytes)

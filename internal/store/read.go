@@ -76,8 +76,8 @@ func (g *Group) RecordIn(keep Keep, key string, asOf hlc.Timestamp) (Record, err
 	return readRecord(g, keep, nil, key, asOf)
 }
 
-// readRecord is RecordIn. With packIn, a value that is not cached comes packed, if that is much shorter. Only a read of the present may have one.
-func readRecord(g *Group, keep Keep, packIn Room, key string, asOf hlc.Timestamp) (Record, error) {
+// readRecord is RecordIn. With loans that take packed values, one that is not cached comes packed, if that is much shorter. Only a read of the present may have one.
+func readRecord(g *Group, keep Keep, loans *Loans, key string, asOf hlc.Timestamp) (Record, error) {
 	r := g.borrowReader()
 	defer r.giveBack()
 	version, next, err := r.seekCommitted(key, asOf)
@@ -89,9 +89,9 @@ func readRecord(g *Group, keep Keep, packIn Room, key string, asOf hlc.Timestamp
 	if record, ok := g.store.values.get(keep, hash, version, trusted, fullLives); ok {
 		return record, nil
 	}
-	if packIn != nil {
-		record, err := r.packedRecordOf(packIn, version)
-		if record.Packed != nil {
+	if loans != nil && loans.PackIn != nil {
+		record, err := r.packedRecordOf(loans.PackIn, version)
+		if record.Packed != nil && !(loans.ForJob && r.kit.version == version && g.store.letsPass()) {
 			g.store.values.putPacked(hash, record, trusted)
 		}
 		if record.Packed != nil || err != nil {

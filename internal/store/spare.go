@@ -80,14 +80,16 @@ func (s *spareReads) wave(read func()) {
 	}()
 }
 
-// DiskScarce reports whether an export that has reached a version should use PrefetchSpare.
+// DiskScarce reports whether an export that has reached a version should use GatherSpare.
 func (g *Group) DiskScarce(version hlc.Timestamp) bool {
 	return g.store.spare.scarce() && version >= g.LocalFrom()
 }
 
-// PrefetchSpare is PrefetchValues, but leaves most of the disk to others.
-func (g *Group) PrefetchSpare(versions []hlc.Timestamp) {
+// GatherSpare is Gather, but leaves most of the disk to others.
+func (p *Past) GatherSpare(versions []hlc.Timestamp) (held int) {
+	p.Release()
 	for some := range slices.Chunk(versions, spareWave) {
-		g.store.spare.wave(func() { g.PrefetchValues(some) })
+		p.group.store.spare.wave(func() { held = p.gatherMore(some, false) })
 	}
+	return held
 }

@@ -271,9 +271,17 @@ func (c *valueCache) put(hash keyHash, record Record, trusted writerID) {
 	c.putLabelled(hash, labelOf(record, wholeValue), record.Value, trusted)
 }
 
-// putRecord is for the caches of kits and of copies.
-func (c *valueCache) putRecord(seeds headSeeds, version hlc.Timestamp, record []byte) {
+// putKit and putCopy are for the cache of kits.
+func (c *valueCache) putKit(seeds headSeeds, version hlc.Timestamp, record []byte) {
 	c.putLabelled(seeds.hashVersion(version), &valueLabel{version: version, content: storedRecord}, record, 0)
+}
+
+func (c *valueCache) putCopy(seeds headSeeds, version hlc.Timestamp, record []byte) {
+	c.putLabelled(seeds.hashCopy(version), &valueLabel{version: version, content: storedRecord}, record, 0)
+}
+
+func (c *valueCache) hasCopy(seeds headSeeds, version hlc.Timestamp) bool {
+	return c.has(seeds.hashCopy(version), version, 0)
 }
 
 func (c *valueCache) putLabelled(hash keyHash, label *valueLabel, value []byte, trusted writerID) {

@@ -10,45 +10,53 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/live"
 )
 
-// Wave gets keys of several groups ready, with one wait for the disk for all their kits, and one for the copies that those name. It only fills
-// caches, so whatever it leaves out or fails to read is read again by whoever wants it. The zero value is empty. It is for one goroutine, and one use.
+// Wave gets keys of several groups ready, with one wait for the disk for all their kits, one for each step through the history of those that have none, and one
+// for the copies. It only fills caches, so whatever it leaves out or fails to read is read again by whoever wants it. The zero value is empty. It is for one goroutine, and one use.
 type Wave struct {
 	kits   []live.Wanted
-	copies []*wantedKits
-	// apart is work in several steps, each of which names the next. One group's runs beside the others'.
+	walks  []walk
+	copies []*waveShare
+	// apart is work that cannot share a wait. It runs beside the rest.
 	apart []func(readAll direct.Reader)
 }
 
 // usualGroups is how many a node leads, if its data is cold.
 const usualGroups = 8
 
-// wantedKits is one group's share of a wave.
-type wantedKits struct {
+// waveShare is one group's part of a wave.
+type waveShare struct {
 	group *Group
 	seeds headSeeds
-	// copies are those that the kits name, if withCopies is set.
+	// copies are those on which its values rest and that are not cached, if withCopies is set.
 	withCopies bool
 	copies     []hlc.Timestamp
 }
 
-func (k *wantedKits) take(version hlc.Timestamp, encoded []byte) {
-	k.group.store.kits.putRecord(k.seeds, version, encoded)
-	k.noteCopy(version, encoded)
+func (k *waveShare) takeKit(version hlc.Timestamp, encoded []byte) {
+	k.group.store.kits.putKit(k.seeds, version, encoded)
+	k.noteKit(version, encoded)
 }
 
-func (k *wantedKits) noteCopy(version hlc.Timestamp, encoded []byte) {
-	if !k.withCopies {
-		return
-	}
-	if named := namedCopy(version, encoded); named > k.group.Floor() && !k.group.store.copies.has(k.seeds.hashVersion(named), named, 0) {
-		k.copies = append(k.copies, named)
+func (k *waveShare) takeCopy(version hlc.Timestamp, record []byte) {
+	k.group.store.kits.putCopy(k.seeds, version, record)
+}
+
+func (k *waveShare) noteKit(version hlc.Timestamp, encoded []byte) {
+	if k.withCopies {
+		k.noteCopy(above(namedCopy(version, encoded), k.group.Floor()))
 	}
 }
 
-func (k *wantedKits) isCached(version hlc.Timestamp) (cached bool) {
+func (k *waveShare) noteCopy(version hlc.Timestamp) {
+	if k.withCopies && version != 0 && !k.group.store.kits.hasCopy(k.seeds, version) {
+		k.copies = append(k.copies, version)
+	}
+}
+
+func (k *waveShare) isCached(version hlc.Timestamp) (cached bool) {
 	k.group.store.kits.lend(k.seeds.hashVersion(version), version, 0, func(_, encoded []byte) {
 		cached = !outdated(k.group, version, encoded)
-		k.noteCopy(version, encoded)
+		k.noteKit(version, encoded)
 	})
 	return cached
 }
@@ -102,17 +110,32 @@ func (w *Wave) addHeads(g *Group, heads []hlc.Timestamp, withCopies bool) {
 	if len(heads) == 0 {
 		return
 	}
-	if g.store.outgrown.Load() {
-		g.store.spare.noteWanted(len(heads))
+	k := &waveShare{group: g, seeds: g.seeds(), withCopies: withCopies}
+	rest, reads := w.addKits(k, heads)
+	if reads += len(rest); reads > 0 && g.store.outgrown.Load() {
+		g.store.spare.noteWanted(reads)
 	}
-	if rest := w.addKits(g, heads, withCopies); len(rest) > 0 {
-		w.apart = append(w.apart, func(direct.Reader) { g.prefetchValues(rest, g.Floor()) })
-	}
+	w.addHistory(k, rest, g.Floor())
 }
 
-// addKits adds the kits of some versions, and returns the versions that have none. It overwrites versions.
-func (w *Wave) addKits(g *Group, versions []hlc.Timestamp, withCopies bool) (rest []hlc.Timestamp) {
-	k, wanted := &wantedKits{group: g, seeds: g.seeds(), withCopies: withCopies}, versions[:0]
+// addHistory adds the records above a floor on which some versions' values rest. It overwrites versions.
+func (w *Wave) addHistory(k *waveShare, versions []hlc.Timestamp, floor hlc.Timestamp) {
+	if versions = slices.DeleteFunc(versions, func(v hlc.Timestamp) bool { return v <= floor }); len(versions) == 0 {
+		return
+	}
+	w.walks = append(w.walks, walk{k.group, versions, func(l revision, _ int) hlc.Timestamp {
+		if l.form == formDelta {
+			return above(l.base, floor)
+		}
+		k.noteCopy(above(l.copyVersion(), floor))
+		return 0
+	}})
+	w.addCopies(k)
+}
+
+// addKits adds the kits of some versions. It returns the versions that have none, and how many kits are not cached. It overwrites versions.
+func (w *Wave) addKits(k *waveShare, versions []hlc.Timestamp) (rest []hlc.Timestamp, reads int) {
+	g, wanted := k.group, versions[:0]
 	for i, version := range versions {
 		if i%keysAhead == 0 {
 			g.store.kits.fetchRecords(k.seeds, versions[i:min(i+keysAhead, len(versions))])
@@ -127,16 +150,23 @@ func (w *Wave) addKits(g *Group, versions []hlc.Timestamp, withCopies bool) (res
 	}
 	if len(wanted) > 0 {
 		slices.Sort(wanted)
-		w.kits = append(slices.Grow(w.kits, usualGroups-min(len(w.kits), usualGroups)), live.Wanted{Dir: g.live.files, Versions: wanted, Bypass: g.store.outgrown.Load(), Visit: k.take})
+		w.kits = append(slices.Grow(w.kits, usualGroups-min(len(w.kits), usualGroups)), live.Wanted{Dir: g.live.files, Versions: wanted, Bypass: g.store.outgrown.Load(), Visit: k.takeKit})
 	}
-	if withCopies && len(wanted)+len(k.copies) > 0 {
-		w.copies = append(slices.Grow(w.copies, usualGroups-min(len(w.copies), usualGroups)), k)
+	if len(wanted)+len(k.copies) > 0 {
+		w.addCopies(k)
 	}
-	return rest
+	return rest, len(wanted)
+}
+
+// addCopies has the wave read the copies that a share will have noted. A share is added to in one go.
+func (w *Wave) addCopies(k *waveShare) {
+	if n := len(w.copies); k.withCopies && (n == 0 || w.copies[n-1] != k) {
+		w.copies = append(slices.Grow(w.copies, usualGroups-min(n, usualGroups)), k)
+	}
 }
 
 // Empty reports whether Read has nothing to do.
-func (w *Wave) Empty() bool { return len(w.kits)+len(w.copies)+len(w.apart) == 0 }
+func (w *Wave) Empty() bool { return len(w.kits)+len(w.walks)+len(w.copies)+len(w.apart) == 0 }
 
 // Read waits for the disk.
 func (w *Wave) Read() { w.read(direct.ReadAll) }
@@ -155,15 +185,26 @@ func (w *Wave) read(readAll direct.Reader) {
 	if len(w.kits) > 0 {
 		live.ReadAll(readAll, w.kits)
 	}
-	var copies []column.Wanted
-	for _, c := range w.copies {
-		if len(c.copies) > 0 {
-			copies = append(copies, copiesToCache(c.group, c.copies))
-		}
-	}
-	column.GatherAll(readAll, copies)
+	prefetchWalks(readAll, w.walks)
+	w.readCopies(readAll)
 	if len(w.apart) > 0 {
 		w.apart[0](readAll)
 	}
 	others.Wait()
+}
+
+func (w *Wave) readCopies(readAll direct.Reader) {
+	var wanted []column.Wanted
+	for _, k := range w.copies {
+		if len(k.copies) > 0 {
+			wanted = append(wanted, column.Wanted{Column: k.group.columns[copyColumn], Versions: k.copies, Found: k.takeCopy})
+		}
+	}
+	column.GatherAll(readAll, wanted)
+	for _, k := range w.copies {
+		// The caller may go on to take the write lock. So wait for the last of those that GatherAll has only asked for.
+		if n := len(k.copies); n > 0 && !k.group.store.kits.hasCopy(k.seeds, k.copies[n-1]) {
+			_, _ = k.group.record(nil, copyColumn, k.copies[n-1]) // the read reports any error
+		}
+	}
 }

@@ -253,7 +253,7 @@ func (w *Writer) Commit() (encoded []byte, stamp hlc.Timestamp) {
 
 // Discard forgets everything since Begin.
 func (w *Writer) Discard() {
-	w.writable = false
+	w.writable, w.forJob = false, false
 	if len(w.open.changes) > 0 {
 		w.renew()
 	}

@@ -19,10 +19,19 @@ const (
 // Prefetch brings the blocks that hold some versions into the cache. It asks for them all at once, and
 // for neighbours together. It sorts the versions. It reports no error, since Get will.
 func (c *Column) Prefetch(versions []hlc.Timestamp) {
-	if len(versions) < 2 {
+	PrefetchAll(direct.ReadAll, []Wanted{{Column: c, Versions: versions}})
+}
+
+// PrefetchAll is Prefetch for several columns that share a cache, with one wait for them all.
+func PrefetchAll(readAll direct.Reader, wanted []Wanted) {
+	if len(wanted) == 1 && len(wanted[0].Versions) < 2 {
 		return // Get does as well
 	}
-	readBlocks(direct.ReadAll, c.runsOf(versions, c.opts.Cache), false, func(_ *run, block wantedBlock, raw []byte) { c.opts.Cache.put(block.id, raw) })
+	var runs []run
+	for _, w := range wanted {
+		runs = append(runs, w.Column.runsOf(w.Versions, w.Column.opts.Cache)...)
+	}
+	readBlocks(readAll, runs, false, func(_ *run, block wantedBlock, raw []byte) { wanted[0].Column.opts.Cache.put(block.id, raw) })
 }
 
 // Gather is Prefetch for blocks that are not worth caching. It passes each record to found, which must
@@ -31,7 +40,7 @@ func (c *Column) Gather(versions []hlc.Timestamp, found func(version hlc.Timesta
 	GatherAll(direct.ReadAll, []Wanted{{c, versions, found}})
 }
 
-// Wanted is one column's part of GatherAll.
+// Wanted is one column's part of GatherAll or PrefetchAll.
 type Wanted struct {
 	Column   *Column
 	Versions []hlc.Timestamp

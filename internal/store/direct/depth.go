@@ -41,10 +41,16 @@ func readInTurns(ranges []Range, exempt int, visit Visitor) (rest []int) {
 		if weight = min(weight, waveDepth); weight > 0 {
 			_ = inFlight.Acquire(context.Background(), weight) // only its context could fail it
 		}
-		for _, i := range readDirectly(ranges[from:to], func(i int, data []byte) { visit(from+i, data) }) {
+		landed := func() { // the disk may have the next wave while this one is taken in
+			if weight > 0 {
+				inFlight.Release(weight)
+				weight = 0
+			}
+		}
+		for _, i := range readDirectly(ranges[from:to], func(i int, data []byte) { landed(); visit(from+i, data) }) {
 			rest = append(rest, from+i)
 		}
-		inFlight.Release(weight)
+		landed()
 	}
 	return rest
 }

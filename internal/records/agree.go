@@ -52,7 +52,7 @@ func (s *Records) readAgain(ctx context.Context, r *replica.Replica, req *wire.R
 		return nil, err
 	}
 	return resp, s.pacedIf(ctx, req, len(changed) > maxUnpacedChanges || s.readSizes.greedy(req.Caller), func() (err error) {
-		resp.Records, err = s.readKeys(ctx, req, int(req.MaxBytes), store.OnHeap, func(keep store.Keep, i int) (store.Record, error) {
+		resp.Records, err = s.readKeys(ctx, req, int(req.MaxBytes), int(req.MaxBytes), store.OnHeap, func(keep store.Keep, i int) (store.Record, error) {
 			if changed[i] {
 				return r.Store().RecordIn(keep, req.Keys[i], asOf)
 			}

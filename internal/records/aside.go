@@ -79,5 +79,5 @@ func (s *Records) readReached(ctx context.Context, r *replica.Replica, req *wire
 		return nil, errNoTimeAside
 	}
 	defer s.aside.charge(time.Now(), len(req.Keys), s.readLoad.cores)
-	return s.readNewest(WithScratch(ctx, nil), r, req, r.Store().Batch(req.Keys), 0)
+	return s.readNewest(WithScratch(ctx, nil), r, req, r.Store().Batch(req.Keys), 0, int(req.MaxBytes))
 }

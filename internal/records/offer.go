@@ -32,7 +32,7 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 	peek := func() error {
 		r.Store().Prefetch(req.Keys) // so that the lock is not held while the disk works
 		return r.Peek(ctx, func(w *store.Writer, term uint64) (err error) {
-			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), scratchOf(ctx).room, func(keep store.Keep, i int) (store.Record, error) {
+			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), int(req.MaxBytes), scratchOf(ctx).room, func(keep store.Keep, i int) (store.Record, error) {
 				if err := w.CheckUnlocked(req.Keys[i]); err != nil {
 					return store.Record{}, err
 				}
@@ -75,7 +75,7 @@ func (s *Records) readInTurn(ctx context.Context, r *replica.Replica, req *wire.
 		return nil, err
 	}
 	if _, err = r.Settle(ctx); err == nil {
-		resp, err = s.readNewest(ctx, r, req, r.Store().Batch(req.Keys), 0)
+		resp, err = s.readNewest(ctx, r, req, r.Store().Batch(req.Keys), 0, int(req.MaxBytes))
 	}
 	if err != nil || len(resp.Records) == 0 {
 		s.turns.end(req.Keys[0], t)

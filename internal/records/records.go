@@ -67,6 +67,7 @@ type Records struct {
 	sweptPeriod []atomic.Uint32
 	// readSizes is for reads, and rewrites for writes.
 	readSizes, rewrites readSizes
+	usualSizes          usualSizes
 	turns               turns
 	readLoad            readLoad
 	aside               asideReads

@@ -84,8 +84,17 @@ func (s *Records) startReads(ctx context.Context, parts []readPart) {
 		}
 	}
 	toRead := func(wave *store.Wave, i int) { wave.ToRead(reads[i].batch) }
+	room := 0 // they share it, or a few large records in any one would cost the whole call another round
+	for _, read := range reads[:ready] {
+		room += read.room
+	}
 	done, err := s.shareTurns(inLaneOf(ctx, parts[0].Req), replicasOf(parts), ready, toRead, func(ctx context.Context, i int) {
-		asked[i].Rest = route.Done(reads[i].finish(ctx, store.PrefetchBatch))
+		reads[i].room = max(room, 0)
+		resp, err := reads[i].finish(ctx, store.PrefetchBatch)
+		for _, record := range resp.GetRecords() {
+			room -= wholeBytes(record)
+		}
+		asked[i].Rest = route.Done(resp, err)
 	})
 	for _, p := range asked[done:ready] {
 		p.Rest = route.Failed[*recantpb.GetResponse](err)

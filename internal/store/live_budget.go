@@ -18,8 +18,8 @@ const (
 	leastSpareBytes = 4 << 20
 	// However short the history, 1/garbageDivisor of the wanted bytes may be garbage. Edits of random keys then write each kit 2.7 times.
 	garbageDivisor = 4
-	// A sweep is due once follow has added 1/sweepDivisor of the files' bytes.
-	sweepDivisor = 6
+	// A sweep is due once follow has added 1/sweepDivisor of the files' bytes, and sweepHeadBytes for each head that it would list.
+	sweepDivisor, sweepHeadBytes = 6, 32
 	// sampledKits tell how large all of a group's would be.
 	sampledKits = 64
 )
@@ -36,12 +36,12 @@ func sampleOf(versions []hlc.Timestamp, most int) (sample []hlc.Timestamp) {
 	return sample
 }
 
-// affords reports whether the kits of some ascending versions would fit in the spare bytes.
-func (g *Group) affords(versions []hlc.Timestamp) (bool, error) {
+// bytesOfKits returns about what the kits of some ascending versions would take.
+func (g *Group) bytesOfKits(versions []hlc.Timestamp) (int64, error) {
 	sample := sampleOf(versions, sampledKits)
 	found := kitBatch{mayNameCopies: true}
 	err := g.collectKits(sample, &found)
-	return int64(len(found.memory))*int64(len(versions)) <= g.spareBytes()*int64(len(sample)), err
+	return int64(len(found.memory)) * int64(len(versions)) / int64(max(len(sample), 1)), err
 }
 
 // bytesLeftInHistory returns about how much larger the kits of some ascending versions would be if they held all their copies. That

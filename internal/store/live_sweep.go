@@ -33,6 +33,9 @@ type sweeper struct {
 	tidy Hash
 	// untidyBytes is what follow had added between that and the last sweep.
 	untidyBytes int64
+	// A sweep lists every head, which in a large group takes seconds. heads is how many the last one found. If it could not
+	// afford their kits, no other asks before the group has askAgainAt spare bytes.
+	heads, askAgainAt int64
 }
 
 // sweepIfDue sweeps if there are gaps to fill, garbage to collect or bad parts to replace.
@@ -69,9 +72,12 @@ func (g *Group) sweepIfDue() error {
 	if first, err := g.columns[metaColumn].BlockOf(0); !g.store.hasRoom() || !quiet && g.store.opts.Strained() || err == nil && plan.fillUpTo < first {
 		plan.fillUpTo = 0
 	}
+	if spare := g.spareBytes(); plan.thrifty && spare < l.askAgainAt && l.files.Bytes() <= spare { // or a former leader's garbage would stay
+		plan.fillUpTo = 0
+	}
 	parts := l.files.Parts()
 	gaps := slices.ContainsFunc(plan.pieces(parts), func(p piece) bool { return p.gap })
-	grown := l.followed.Load() > max(l.files.Bytes()/sweepDivisor, g.partBytes())
+	grown := l.followed.Load() > max(l.files.Bytes()/sweepDivisor, g.partBytes(), l.heads*sweepHeadBytes)
 	loose := quiet && chain != l.tidy && l.untidyBytes+l.followed.Load() > l.files.Bytes()/10
 	bad := slices.IndexFunc(parts, func(p live.Part) bool { return p.Bad })
 	g.noteBadParts()
@@ -229,11 +235,13 @@ func (g *Group) sweepHeads(plan sweep, step func() error) error {
 	}
 	slices.Sort(plan.wanted)
 	plan.wanted, plan.mayNameCopies = g.withoutReplaced(plan.wanted), true
-	if plan.thrifty {
-		if fits, err := g.affords(within(plan.wanted, plan.span)); err != nil {
+	if g.live.heads = int64(len(plan.wanted)); plan.thrifty {
+		need, err := g.bytesOfKits(within(plan.wanted, plan.span))
+		if err != nil {
 			return err
-		} else if !fits {
-			plan.fillUpTo = 0
+		}
+		if spare := g.spareBytes(); need > spare {
+			plan.fillUpTo, g.live.askAgainAt = 0, min(need, 2*spare) // values may shrink
 		}
 	}
 	for _, p := range plan.pieces(parts) {

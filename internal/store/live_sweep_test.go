@@ -43,3 +43,30 @@ func TestABusyNewLeaderFillsItsGapsOnlyOnceItHasLedForLongAndIsNotStrained(t *te
 		same(t, "it has one in the end", g.covers(inherited), true)
 	})
 }
+
+func TestAFollowerThatCannotAffordKitsAsksAgainOnlyOnceItsHistoryHasGrown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, newDisk(t), Options{CacheBytes: 1 << 20, KitCopyBytes: wholeKits})
+		g := s.Group(testGroups[0])
+		data := newDice(3).scatter(t, g, 100, 100_000)
+		listed := func() bool {
+			time.Sleep(11 * time.Minute)
+			g.live.sweeping.take()
+			defer g.live.sweeping.give()
+			heads := g.live.heads
+			g.live.heads = 0
+			return heads > 0
+		}
+		data.run(t, 1)
+		same(t, "the first sweep lists the heads", listed(), true)
+		data.run(t, 1)
+		same(t, "so does one after a change", listed(), false)
+		data.writer.Begin(1)
+		for range 40_000 {
+			check(t, data.writer.Append(&change.Change{Key: "busy", Op: change.Put}, Content{Value: data.text(500)}))
+		}
+		flush(t, data.writer)
+		check(t, s.Checkpoint())
+		same(t, "so does one after many", listed(), true)
+	})
+}

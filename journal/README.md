@@ -70,6 +70,9 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [work-by-node](work-by-node.md) | The roofline for cold data on many groups, one turn and one wave for a node's parts, and what is next |
 | [kits-without-copies](kits-without-copies.md) | Writing less for a change, against a second read |
 | [cold-on-nine-machines](cold-on-nine-machines.md) | Cold data's profile on separate machines, what each change gained, and the targets that are still missed |
+| [new-leaders](new-leaders.md) | What a leader with no kits reads, six ways to spare it that, and when a sweep runs |
+| [passing-values](passing-values.md) | Which reads of the disk were repeats, and jobs' values that stay out of the cache |
+| [room-for-reads](room-for-reads.md) | The idle core: second rounds, and a queue for memory that served one job at a time |
 | [beats-under-strain](beats-under-strain.md) | What beats cost among nine machines, and longer ones while jobs are far behind |
 | [compressed-fragments](compressed-fragments.md) | Compressing a job's small parts in the log |
 | [packed-reads](packed-reads.md) | Sending cold values as they are stored |

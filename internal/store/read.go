@@ -91,7 +91,7 @@ func readRecord(g *Group, keep Keep, loans *Loans, key string, asOf hlc.Timestam
 	}
 	if loans != nil && loans.PackIn != nil {
 		record, err := r.packedRecordOf(loans.PackIn, version)
-		if record.Packed != nil && !(loans.ForJob && r.kit.version == version && g.store.letsPass()) {
+		if record.Packed != nil && (!loans.ForJob || r.kit.version != version || !g.store.letsPass()) {
 			g.store.values.putPacked(hash, record, trusted)
 		}
 		if record.Packed != nil || err != nil {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,6 +85,37 @@ func TestPartsThatStartTogetherSucceedAndFailByThemselves(t *testing.T) {
 			s.t.Errorf("%d keys had no majority", failed)
 		}
 		heal()
+	})
+}
+
+// A node's parts share the room of a round, which is sized by the caller's last batches. So a few large records use up the others' too.
+func TestABatchIsReadWholeThoughItsRecordsAreFarLargerThanTheLast(t *testing.T) {
+	keys := numberedKeys(4 * recantpb.MaxForegroundItems)
+	runScenario(t, withGroups(oneGroup(3), 3, 24), func(s *scenario) {
+		c := s.readyClient("policy/1")
+		defer c.Close()
+		values := make([]string, len(keys))
+		for _, large := range []struct{ every, bytes int }{{1, 10}, {16, 100_000}, {100, 900_000}} {
+			var puts []client.Write
+			for i := 0; i < len(keys); i += large.every {
+				values[i] = fmt.Sprintf(`"%d%s"`, i, strings.Repeat("x", large.bytes))
+				puts = append(puts, client.Write{Op: client.OpPut, Key: keys[i], Value: []byte(values[i]), Overwrite: true})
+			}
+			for _, result := range c.Write(s.t.Context(), puts) {
+				if result.Err != nil {
+					s.t.Fatal(result.Err)
+				}
+			}
+			records, err := c.GetMany(s.t.Context(), keys)
+			if err != nil {
+				s.t.Fatal(err)
+			}
+			for i, record := range records {
+				if string(record.Value) != values[i] {
+					s.t.Errorf("beside records of %d bytes, %s is %.30s", large.bytes, keys[i], record.Value)
+				}
+			}
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,6 +23,7 @@ import (
 // page that was wanted, and all that were asked for before it.
 type coldDisk struct {
 	vfs.FS
+	mu             sync.Mutex // groups are opened side by side
 	asked, present map[coldPage]bool
 	waits          int
 }
@@ -48,18 +50,26 @@ func (d *coldDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 }
 
 func (f coldFile) Prefetch(offset, length int64) error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	f.ask(offset, length)
+	return nil
+}
+
+func (f coldFile) ask(offset, length int64) {
 	for number := offset / pageBytes; number <= (offset+length-1)/pageBytes; number++ {
 		if page := (coldPage{f.name, number}); !f.disk.present[page] {
 			f.disk.asked[page] = true
 		}
 	}
-	return nil
 }
 
 func (f coldFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
 	for number := offset / pageBytes; number <= (offset+int64(len(p))-1)/pageBytes; number++ {
 		if !f.disk.present[coldPage{f.name, number}] {
-			_ = f.Prefetch(offset, int64(len(p))) // it cannot fail
+			f.ask(offset, int64(len(p)))
 			maps.Copy(f.disk.present, f.disk.asked)
 			f.disk.waits++
 		}

@@ -28,6 +28,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [first-full-runs](first-full-runs.md) | `long` and `large` at full size, after the first steps of the redesign |
 | [overload](overload.md) | When a node refuses a batch, and what counts as load |
 | [strain](strain.md) | What a node does when jobs are far behind, why its cores still idle, and what is next for a zone's loss |
+| [undo-at-full-size](undo-at-full-size.md) | The undo among 2 billion records with a power loss and a zone cut off, and two stalls that only that size showed |
 | [where-time-goes](where-time-goes.md) | The main job at full size: each phase against its limit, and which machines are last |
 | **Replication** | |
 | [leader-judges](leader-judges.md) | Why only the leader judges a write |

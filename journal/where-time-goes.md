@@ -25,7 +25,7 @@ The servers had 5 cores and 20 GiB each, in three zones, with 144 groups. They w
 Hosts withheld half a core from the median server, and 2 to 3 from the worst few, which changed from one minute to the next. Like machines differ by up to a factor of two.
 A bare round trip took 4 ms, and 35 at the p99. Everything was run once. With the nine machines below, it took 696 core-hours.
 
-The servers were `7aaba1c5` with [logging](where-time-goes.patch). The clients ran this, through `scripts/machines`, whose `phases.py` and `undo_steps.py` print the tables' figures:
+The servers were `7aaba1c5` with [logging](where-time-goes.patch). The clients ran this, through `scripts/machines`, whose `phases.py` and `undo_steps.py`, as of `428e0d0e`, print the tables' figures:
 
 ```sh
 recant drill --profile long --records 2000000000 --history 1000000000 --bad-changes 3000000 --rate 150000 --duration 5m --job-sessions 32

@@ -1,7 +1,7 @@
 # A search without barriers
 
 On 72 machines with 2 billion records, [a plan took 90 s](where-time-goes.md#the-new-search-on-the-same-data), in 122 turns. The target is 60 s for the whole undo, and the roofline about 3.
-**The design below has not run at that size, or on separate machines.**
+The design below was made without those machines. [It later took 6 s there](undo-at-full-size.md).
 
 ## The problem
 

@@ -104,7 +104,7 @@ The [trial build](where-time-goes-trial.patch) also held the search back until t
 | Our sampling of goroutines pauses nodes | Losses were set against the samples' times | No: 198 followed a sample, and 187 and 176 the two looks without one |
 | The collector does | Its longest pause on each node | Under 30 ms on 60 of 72 nodes, and at most 304 |
 
-**The remaining cause is not known.** We looked at 13 such losses. Most were on machines with under half a core withheld, no stalled disk and no late round trip, and each node made about 15% fewer syncs in those 2 s.
+**The remaining cause was not known then,** and was [probably the sweep of heads](bugs/sweep-of-heads-stops-the-node.md). We looked at 13 such losses. Most were on machines with under half a core withheld, no stalled disk and no late round trip, and each node made about 15% fewer syncs in those 2 s.
 Our guess is a pause of some 300 ms inside the process, which its followers take for silence. A follower should log why it campaigns.
 
 Switching handovers off also showed their worth. Leaders drifted until one node had 17 shards and many had none. Reading records went from 2.2 to 4.8 million a second as soon as they were back on.

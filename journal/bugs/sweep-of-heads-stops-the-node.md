@@ -8,5 +8,5 @@ Fixed.
   The profile of allocations had one place with objects over 20 MB.
 - **Cause:** The sweep appended a group's 14 million heads to one slice. Each growth copies up to 117 MB in one `memmove`, which cannot be preempted, into memory that these virtual machines back slowly. The allocation itself starts a collection, which cannot end before the copy. Goroutines that allocate meanwhile probably wait for it too, and a profile that stops the world makes all wait.
 - **Wrong guesses:** that the collector was not involved, since its pauses were short. A wait to allocate is no pause. And that the heap's swings were the cause, when they only came with it.
-- **Fix:** The heads are gathered in pieces of 8 KiB, and copied once, a piece at a time.
+- **Fix:** The heads are gathered in pieces of 8 KiB, and copied once, a piece at a time. In the same 135 s of the next run, no process stood still, where 47 had.
 - **Test:** `store.TestCollectingCopiesLittleBetweenSteps`. Only a run at full size shows the stall.

@@ -2,12 +2,14 @@ package budget
 
 import "time"
 
-// A node whose batches have queued for long is strained for a while, and its upkeep then rests. See journal/strain.md.
+// A node whose batches have queued for long is strained for a while, and its upkeep then rests while they get more. See journal/strain.md.
 const (
 	// A queue that has been long for strainAfter is more than a checkpoint or a collection causes.
 	strainAfter = 200 * time.Millisecond
 	// strainLasts outlasts the moments in which the jobs queue at some other node.
 	strainLasts = 3 * time.Second
+	// Jobs then have strainedReserves times their reserve. With three, an undo would miss its pace.
+	strainedReserves = 2
 	// The scrub is put off for putOffPart of the time at most, and for longestPutOff at once. Its reserve allows for that.
 	putOffPart, longestPutOff = 1.0 / 24, 10 * time.Minute
 )
@@ -35,6 +37,14 @@ func (s *strain) note(long time.Duration, now time.Time) {
 		s.putOff.charge(now, min(until.Sub(s.until), strainLasts))
 	}
 	s.until = until
+}
+
+// price returns what a turn costs its class's reserve.
+func (s *strain) price(class Class, used time.Duration, now time.Time) time.Duration {
+	if class == batch && s.on(now) {
+		return used / strainedReserves
+	}
+	return used
 }
 
 // rest returns for how long a class must take no turn. Upkeep keeps its small reserve, and takes no spare time, as its reads of the disk would slow the jobs'.

@@ -77,3 +77,19 @@ func TestWaitsTellACoreThatIsBusyFromTurnsThatAreHeld(t *testing.T) {
 		}
 	})
 }
+
+// People and replication leave 30% of the core, and a trace and an undo could take all of that. They share by their reserves, and the undo's is twice the jobs'.
+func TestJobsThatAreFarBehindGetTwiceTheirReserve(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		b := simulated(1)
+		b.machine.awaitIdle = func() {
+			if b.awaitIdle(); t.Context().Err() == nil {
+				b.compute(itemLength * 7 / 3)
+			}
+		}
+		b.strain.until = time.Now().Add(runLength)
+		if worked := b.work(t, b.Start(batch, ""), b.Start(Trace, ""), b.Start(Rollback, "")); !near(worked[0], worked[2]) {
+			t.Errorf("they worked for %v", worked)
+		}
+	})
+}

@@ -85,3 +85,20 @@ func TestANodeBeatsOnlyWhileItIsShortOfTime(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABeatThatStrainHasLengthenedHasAHalf(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		peers      int
+		trip, want time.Duration
+	}{{2, 0, 0}, {4, ms, 2 * ms}, {6, ms, 4 * ms}, {6, 5 * ms, 4 * ms}, {4, 5 * ms, 0}, {6, 20 * ms, 0}} {
+		var b beats
+		b.noteStrain(c.peers)
+		for probe := range uint64(500) {
+			b.noteAnswer(probe, c.trip)
+		}
+		if half, ok := b.half(); ok != (c.want != 0) || ok && half != c.want {
+			t.Errorf("with %+v it is %v, %v", c, half, ok)
+		}
+	}
+}

@@ -170,7 +170,7 @@ func Open(c Config) (*Host, error) {
 	h.frozen.Store(c.Frozen)
 	h.Canvasser = canvass.New(c.Self, canvassed{h})
 	h.heardTick, h.missedTick = map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
-	h.journal, h.beats.timer = newJournal(h, log), time.NewTimer(0)
+	h.journal, h.beats.timer, h.beats.halfTimer = newJournal(h, log), time.NewTimer(0), time.NewTimer(0)
 	h.lingering.propose, h.lingering.sync = time.NewTimer(0), time.NewTimer(0)
 	if err := h.recover(logged); err != nil {
 		return nil, errors.Join(err, log.Close())

@@ -33,9 +33,13 @@ func (s *spareTime) tick(now time.Time, cpu, waited time.Duration, cores int) {
 	s.some.Store(cpu != 0 && s.used < spareCores && s.waiting < spareWaits)
 }
 
-// HurryIfSpare is Hurry, if the node has time to spare and no peer is strained.
+// HurryIfSpare is Hurry, if the node has time to spare and no peer is strained. If one is, the probe waits for half a beat at most.
 func (c Confirmation) HurryIfSpare() {
-	if h := c.leadership.replica.host; h.beats.busy.Load() && h.spare.some.Load() && h.beats.strained.Load() == 0 {
+	switch h := c.leadership.replica.host; {
+	case !h.beats.busy.Load():
+	case h.beats.strained.Load() != 0:
+		h.wantHalfBeat()
+	case h.spare.some.Load():
 		c.Hurry()
 	}
 }

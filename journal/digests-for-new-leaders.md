@@ -31,3 +31,22 @@ The model on 72 nodes, with its fixed luck, in seconds. Its constants are unchan
 | A zone lost at 3 s, to cold leaders | 27.3 | 27.3 | **27.3** |
 
 The zone is lost before its groups have heard much, so there is nothing to digest.
+
+With random luck (`-harbor`), six runs each on 72 nodes and nine on 30:
+
+| | Least | Median | Most |
+| --- | --- | --- | --- |
+| Calm | 10.7 | 11.1 | 15.2 |
+| A node lost every 5 s | 12.3 | 13.0 | 13.7 |
+| Started ten minutes late | 16.3 | 18.3 | 20.2 |
+| Cold handovers, which took 37 to 39 | 19.2 | **23.8** | **27.3** |
+| Calm on 30 nodes, where the aim is 15 | **15.2** | **17.9** | **23.5** |
+
+On 30 nodes the slowest share takes 6 s or more, and that group only then hears the log. Hearing it on a second core meanwhile is the next gain: on 72 machines that wait was 1.7 s of a search's 6.2. It is not built.
+That run also bears the constants out, at 16 µs for a version found and 0.5 for one heard of.
+
+## On processes
+
+Release 0.4.0 wrote 4 million changes and a chain of 300 hops on 12 nodes, and listed 51,499 conflicts. After the upgrade, `scripts/time_undo.py` gave that same list in all ten runs.
+They were before and after the finalize, with nodes or the driver killed, with stuttering nodes, with a zone paused, and with a node killed and its zone then paused until the list had been read (`cut`).
+A calm plan took 1.5 s, and its start after 3 million more changes 1.1.

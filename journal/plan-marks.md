@@ -26,6 +26,8 @@ and a record that is edited over 256 times just after its resolve then stays mar
 
 A plan with a million targets was ready after 6.5 and 9.7 s with marks, and 4.4 and 14.6 s without, on three cores of a very busy machine. In the one run that timed it, six sampled keys had their marks within 0.25 s more.
 
+`BenchmarkMarksOnProcesses` with 3 million targets, on three nodes and 16 cores of a very busy machine, took 9.7, 5.5 and 5.0 s until a thousand sampled keys had their marks.
+
 ## `if_clean`
 
 | Option | Verdict |

@@ -36,8 +36,28 @@ These are thousands of rows a second, in three runs each, old and new by turns. 
 Loopback has no round trips, so the first cause hardly shows, and large pages over gRPC gained little.
 Since then a page is decoded on several cores, and the command line collects its garbage less often. One run of that, on another machine, gave calm and slow: the iterator 837 and 1,031, gRPC 1,111 and 1,114, HTTP 1,086 and 934, CSV 451 and 583, JSON 748 and 596, and **Python 313 and 327**.
 
+## Callers that ask ahead
+
+On 72 machines a page took 45 ms, of which the node had 15 to 20. The node and its caller each waited for the other.
+
+- **The Go client** fetches the next page while its caller reads one (`ConflictPages`), and so the drill does.
+- **Python** finds the cursor at the end of a reply's bytes, and asks for the next page before it decodes. A thread was turned down: `json.loads` holds the interpreter's lock, so its request would not go out.
+- **The node** decodes a page's rows side by side in memory. By its profile there, that had been mostly misses of the processor's cache.
+
+The same benchmark, calm, on 16 idle cores, old and new by turns, in thousands of rows a second:
+
+| | Before | Now | What it has |
+| --- | --- | --- | --- |
+| gRPC, a page at a time | 909, 1,127, 1,030 | 1,159, 1,214, 1,290 | The node's change alone |
+| The Go client's iterator | 709, 915, 1,081 | 1,122, 1,012, 1,075 | And its own, **which shows no gain here:** this caller does no work on a page |
+| HTTP | 772, 1,092, 849 | 1,067, 958, 1,186 | The node's |
+| CSV | 459, 547, 473 | 478, 626, 475 | The node's |
+| JSON | 577, 538, 569 | 614, 585, 602 | The node's |
+| Python | 272, 405, 311 | 551, 511, 538 | And its own |
+
+On a machine with four times as much work as cores, no change showed, and CSV made 310 to 386 and Python 271 to 292.
+
 ## Left
 
-- Python's `json.loads` took 2.1 µs a row on a busy machine. The next request cannot go before it ends, as the cursor is in the same document.
 - The first page still waits for the trace to reach the present, which was 13 s of the 28.
 - A list with values reads four conflicts at a time.

@@ -47,3 +47,6 @@ A profile bore that guess out. The window that met the first lookups read every 
 | And both changes | 4.7 (2.4) | 27 (16) |
 
 By the driver's log, the count saved a window of 5.0 s for one of 0.4, and the events took the search from 4.9 s to 3.6. A first form counted only if the window had few scans, and so never did here.
+
+Old and new by turns, with 6 nodes and 24 groups on 16 idle cores, lookups took 3.6, 3.3 and 3.6 s, and now 2.0, 1.9 and 2.0. Against the same run's undo with none, that was 3.3, 3.8 and 3.3 times, and is now 1.9, 1.7 and **2.3**.
+Three million targets with a million lookups have not been timed again.

@@ -95,6 +95,8 @@ type Options struct {
 	SearchAllowance int64
 	// FewScans is how many declared scans a search has every group judge, where the driver judges more. Zero is the default.
 	FewScans int
+	// ReplayPage is how many conflicts a replay takes at a time. Zero is the default.
+	ReplayPage int
 	// SmallNews is the most bytes of a search's news that go to each group, where more go to each node. Zero is the default.
 	SmallNews int
 }

@@ -75,7 +75,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	repairs.AddRecordStep(rollback.Repair, store.RollbacksState)
 	repairs.AddRecordStep(resolve.Repair, store.RollbacksState)
 	repairs.OnGaps = requests.TraceGaps
-	forReplays := replay.Deps{Router: rt, Budget: b, Records: recs, Rollbacks: rollbacks, Lookup: history, Trace: traces, Lists: lists, Conflicts: indexes}
+	forReplays := replay.Deps{Router: rt, Budget: b, Records: recs, Rollbacks: rollbacks, Lookup: history, Trace: traces, Lists: lists, Conflicts: indexes, PageKeys: o.ReplayPage}
 	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms, indexes, forReplays}
 }
 

@@ -27,6 +27,11 @@ func BenchmarkReplay(t *testing.B) {
 			charges, conflicts := b.badDay(customers)
 			id := b.undo("bad")
 			b.wantOpen(id, uint64(conflicts))
+			stop := b.clerk()
+			time.Sleep(3 * time.Second)
+			reads, saves := stop()
+			t.ReportMetric(reads, "idle-read-p99-ms")
+			t.ReportMetric(saves, "idle-save-p99-ms")
 			for _, dry := range []bool{true, false} {
 				stop, began := b.clerk(), time.Now()
 				if language == "go" {

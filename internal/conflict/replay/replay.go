@@ -15,6 +15,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -51,6 +52,8 @@ type Deps struct {
 	Trace     list.Trace
 	Lists     *list.Lists
 	Conflicts *index.Index
+	// PageKeys conflicts are a batch, unless what they lead to is too large. Zero is the default.
+	PageKeys int
 }
 
 // Replays is one node's part in every replay. Its callers have already been authorized.
@@ -70,6 +73,7 @@ type Replays struct {
 
 // New registers the node's handlers.
 func New(d Deps) *Replays {
+	d.PageKeys = cmp.Or(d.PageKeys, 5000)
 	s := &Replays{deps: d, resting: map[string]*session{}}
 	s.settlements = d.Records.Transactions().Register("replay", settlementKind{d.Conflicts})
 	s.turn = route.Register(d.Router, "replay.turn", route.Leader|route.Writes, s.handleTurn)

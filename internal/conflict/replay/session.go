@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// pageKeys conflicts are a batch, unless what they lead to is too large.
-	pageKeys = 5000
 	// A set whose keys change before it is written is tried mostTries times.
 	mostTries = 10
 	// The list is gone through again while that finds work, as traffic may have built on what had yet to be settled.
@@ -137,14 +135,14 @@ func (x *session) beginPage(ctx context.Context) error {
 		x.at.Page = x.nextPage
 	}
 	page, err := x.deps.Lists.ListConflicts(ctx, x.by, &recantpb.ListConflictsRequest{
-		Id: x.rollback.ID, State: recantpb.ConflictState_CONFLICT_STATE_OPEN, AsOf: x.at.AsOf, Cursor: x.nextPage, Limit: pageKeys,
+		Id: x.rollback.ID, State: recantpb.ConflictState_CONFLICT_STATE_OPEN, AsOf: x.at.AsOf, Cursor: x.nextPage, Limit: uint32(x.deps.PageKeys),
 	})
 	for _, c := range page.GetConflicts() {
 		if recantpb.Within(x.by.Prefixes, c.Key) && !x.wasReported(c.Key) {
 			x.seeds, x.fresh = append(x.seeds, c.Key), true
 		}
 	}
-	x.nextPage, x.listed, x.tries, x.batchKeys, x.memos = page.GetCursor(), page.GetCursor() == "", 0, pageKeys, map[stepID]*memo{}
+	x.nextPage, x.listed, x.tries, x.batchKeys, x.memos = page.GetCursor(), page.GetCursor() == "", 0, x.deps.PageKeys, map[stepID]*memo{}
 	return err
 }
 

@@ -75,7 +75,7 @@ func (x *session) retryOverflow(g *graph) {
 	}
 	if !g.mayShrink() {
 		x.leave(lacking, tooMuch)
-		x.batchKeys = min(2*x.batchKeys, pageKeys)
+		x.batchKeys = min(2*x.batchKeys, x.deps.PageKeys)
 		return
 	}
 	x.batchKeys, x.memos = max(len(g.seeds)/16, 1), map[stepID]*memo{}

@@ -83,6 +83,7 @@ func (m *machine) launch(excused bool) {
 		LogFileBytes: w.logFileBytes, RetainBytes: w.retainBytes, KeptLogBytes: w.keptLogBytes, DirectUpTo: w.directUpTo,
 		// These histories are too short to be worth a search. A third of the seeds always search, and a third give up halfway.
 		FewScans:        []int{0, -1}[w.seed/3%2],
+		ReplayPage:      []int{0, 1, 3, 8}[w.seed/2%4],
 		SmallNews:       []int{1, 0}[w.seed/6%2],
 		SearchAllowance: []int64{0, 1 << 40, 12_000}[w.seed%3],
 	}

@@ -25,7 +25,9 @@ func playDays(t *testing.T, days int, prepare func(s *scenario, d *twodays.Day) 
 	}
 	for seed := first; seed < first+uint64(days); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runScenario(t, fourGroups(), func(s *scenario) {
+			sh := fourGroups()
+			sh.seed = seed
+			runScenario(t, sh, func(s *scenario) {
 				config := client.Config{Token: s.token, DialOptions: []grpc.DialOption{grpc.WithContextDialer(s.callers.Dial)}}
 				for _, m := range s.machines {
 					config.Addrs = append(config.Addrs, m.address())
@@ -37,7 +39,7 @@ func playDays(t *testing.T, days int, prepare func(s *scenario, d *twodays.Day) 
 				defer c.Close()
 				ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Minute)
 				defer cancel()
-				d := &twodays.Day{Client: c, Name: "day", Seed: seed, Customers: 3 + int(seed%4)*4, Steps: 80, Lookups: seed%3 == 0, Live: seed%2 == 0}
+				d := &twodays.Day{Client: c, Name: "day", Seed: seed, Customers: 3 + int(seed%5)*4, Steps: 80, Lookups: seed%3 == 0, Live: seed%2 == 0}
 				defer prepare(s, d)()
 				if report, err := d.Play(ctx); err != nil {
 					s.t.Fatalf("%v\nleft open: %v", err, report)

@@ -80,7 +80,7 @@ func TestShortFormWithTransactions(t *testing.T) {
 	result := playMix(t, shortMix().WithTransactions(), suite.Options{Script: []string{
 		"kill", "pause", "isolation", "partial partition", "clean stop", "power loss of all", "emptied disk",
 	}})
-	requireCases(t, result, "atomic-transactions", "checks-hold", "isolated-transactions", "whole-units", "settled-together", "exact-lookups", "honest-repairs", "guards-hold")
+	requireCases(t, result, "atomic-transactions", "checks-hold", "isolated-transactions", "whole-units", "settled-together", "exact-lookups", "honest-repairs", "guards-hold", "replays-agree")
 }
 
 func TestShortFormAcrossAGap(t *testing.T) {

@@ -41,4 +41,15 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 
 ## Speed
 
-`BenchmarkReplay` in `internal/conflict/replay` times both clients.
+`BenchmarkReplay` in `internal/conflict/replay` times both clients: 53,000 conflicts of 20,000 customers, with chains of up to 200 charges, and every balance checked. Three nodes and the Go client share one process and six cores. **Other work kept the machine's load between 75 and 190,** so these are rough.
+
+| Each run | Go | Python |
+| --- | --- | --- |
+| Conflicts settled a second | 8,925; 5,270; 8,868; 7,868; 7,226 | 5,402; 5,162; 4,319 |
+| In a dry run | 17,233; 6,820; 12,777; 11,543; 11,008 | 7,270; 6,930; 8,358 |
+| A clerk's p99 for reads, ms; about 4 with no replay | 43; 56; 40; 44; 41 | 34; 35; 56 |
+| For saves; 11 to 22 with no replay | 66; 131; 63; 65; 56 | 54; 62; 318 |
+
+The goal is 20,000, and the gates are 25 ms. In the profile, reading each key's spans (`trace.HistoryOf`, which lists the packs again for every key) takes 10% of the whole benchmark, and the transactions 11%. Loading, calling and writing follow each other, and do not overlap.
+
+**What lost:** 256 members under way in place of 2,048, turns while answers are taken in, and 1,000 members a lookup. It settled 5,745 and 2,712 a second, and reads stayed at 40 and 39 ms. [The patch](replay-short-bursts.patch).

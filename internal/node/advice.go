@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -44,6 +45,39 @@ func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
 		advice = append(advice, fmt.Sprintf("A recovery has frozen %s. If it was interrupted, finish it: recant cluster recover", listOf(frozen)))
 	}
 	return advice
+}
+
+// adviseOnAbsence says what to do about the nodes that give no report. It names no command that recovers, as the
+// node that answers may be the one that is cut off.
+func adviseOnAbsence(status *recantpb.StatusResponse) []string {
+	var down []string
+	allDead := true
+	for _, n := range status.Nodes {
+		if !n.Up && !n.Frozen && n.Fenced == "" {
+			down, allDead = append(down, n.Name), allDead && n.Dead
+		}
+	}
+	if len(down) == 0 {
+		return nil
+	}
+	var stopped uint32
+	for _, g := range status.Groups {
+		if g.Leader == "" && slices.ContainsFunc(g.Replicas, func(r *recantpb.ReplicaStatus) bool { return slices.Contains(down, r.Node) }) {
+			stopped += g.LastShard - g.FirstShard + 1
+		}
+	}
+	advice := fmt.Sprintf("Down or out of reach: %s. Start each with its own disk, or mend the network. ", listOf(down))
+	switch {
+	case stopped > 0:
+		advice += fmt.Sprintf(`%d of %d shards have a replica there and no leader. If that lasts, ask another node too, as this one may be cut off. `+
+			`If the machines are lost for good, see "Recover" in the runbook.`, stopped, status.Shards)
+	case allDead:
+		advice += "If one is lost for good, add another node and run: recant cluster remove NODE"
+	default:
+		advice += fmt.Sprintf("Once a node has been down for %s, its replicas are rebuilt on any others that can take them.",
+			time.Duration(status.Settings.GetReplaceAfterS())*time.Second)
+	}
+	return []string{advice}
 }
 
 func adviseOnParting(layout *cluster.Layout, parted []cluster.NodeID) (advice []string) {

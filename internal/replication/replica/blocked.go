@@ -8,8 +8,11 @@ const blockedTicks = 40
 func (r *Replica) NeedsVouch() bool { return r.needsVouch.Load() && !r.host.frozen.Load() }
 
 func (r *Replica) noteWait() {
-	if !r.voter.Blocked() && !r.lacksOnlyItsVote() {
+	if !r.voter.Blocked() && !r.lacksOnlyItsVote() && !r.findsAllEmpty() {
 		r.unblockedTick = r.host.ticks
 	}
 	r.needsVouch.Store(r.host.ticks > r.unblockedTick+blockedTicks)
 }
+
+// findsAllEmpty reports whether the group's history is on no disk, so that no node's answer can help.
+func (r *Replica) findsAllEmpty() bool { return r.saidAllEmpty && r.voter.AllEmpty() }

@@ -41,6 +41,9 @@ func (p *poll) lost(id cluster.NodeID) bool {
 
 func (p *poll) mostlyLost() bool { return p.tally.mostly(p.lost) }
 
+// AllEmpty reports whether every voter has said that it has no log, and none has said otherwise since.
+func (m *Machine) AllEmpty() bool { return m.poll != nil && m.poll.allEmpty && m.poll.end.Index == 0 }
+
 // Blocked reports whether the group has enough voters up to serve, and yet this one waits for a missing node or an operator.
 func (m *Machine) Blocked() bool {
 	if !m.awaitsAnswers() && !m.stranded() || m.poll != nil && len(m.WaitingFor()) == 0 && m.patient() {

@@ -135,7 +135,7 @@ func (m *Machine) tickPoll() {
 	case m.awaitsAnswers() && len(m.WaitingFor()) == 0:
 		p.spareTicks++
 		m.settle()
-	case p != nil && p.allEmpty && p.end.Index == 0 && !m.patient():
+	case m.AllEmpty() && !m.patient():
 		m.out.AllEmpty = true
 	case m.leaderless() && !m.Known.Has(self) && slices.Contains(m.config.Cluster.Placement().Wanted, self):
 		m.distrust() // it lost its seat, and needs a new one

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -103,9 +102,6 @@ func (a *app) printCautions(status *recantpb.StatusResponse) {
 	if format, err := cluster.CommonFormat(status); err == nil && uint32(format) > status.Format {
 		a.printf("\nEvery node supports format %d, and the cluster still writes format %d, so the last release can be put back.\n"+
 			"To end the upgrade: recant cluster finalize\n", format, status.Format)
-	}
-	if slices.ContainsFunc(status.Nodes, func(n *recantpb.NodeStatus) bool { return !n.Up && !n.Dead }) {
-		a.printf("\nA node's replicas are rebuilt elsewhere once it has been down for %s.\n", time.Duration(status.Settings.GetReplaceAfterS())*time.Second)
 	}
 }
 

@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -34,11 +33,12 @@ func TestAGroupWhoseDisksAreAllEmptyAsksForAnOperator(t *testing.T) {
 		if g := status.Groups[at]; g.Leader != "" || g.Replicas[0].State != "doubtful" {
 			s.t.Fatalf("the group should be in doubt: %v", g)
 		}
-		var broken error
-		if g := status.Groups[at]; !g.Replicas[0].NeedsVouch {
-			broken = fmt.Errorf("the group asks for no operator: %v", g)
+		if g := status.Groups[at]; !g.Replicas[0].NeedsVouch || !strings.Contains(strings.Join(status.Advice, " "), "empty or old") {
+			s.t.Errorf("the group asks for no operator: %v, with the advice %q", g, status.Advice)
 		}
-		knownbug.Shows(s.t, "empty-heirs-wait-without-advice", broken)
+		if _, err := call(via, api.Vouch, &recantpb.VouchRequest{All: true, Reason: "a guess"}); err == nil {
+			s.t.Error("a vouch gave up the group's history")
+		}
 		emptied.swapDisk(whole)
 		emptied.start()
 	})

@@ -77,7 +77,7 @@ func TestARecoveryOutlastsACrashAtAnySync(t *testing.T) {
 					<-struck
 					victim.start()
 					time.Sleep(6 * time.Second)
-					if s.adviceOf(via) != "" {
+					if slices.ContainsFunc(mustCall(via, api.Status, &recantpb.StatusRequest{}).Advice, asksForMoreThanAStart) {
 						mustCall(via, api.Vouch, &recantpb.VouchRequest{All: true, Reason: "again"})
 					}
 					s.write(via, 4)

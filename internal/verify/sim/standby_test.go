@@ -154,7 +154,7 @@ func TestAStandbyThatWasDownCatchesUpAlone(t *testing.T) {
 					}
 					time.Sleep(10 * time.Second)
 				}
-				if status := answer(r.scenario, api.Status, &recantpb.StatusRequest{}); status.Standby.Ready || len(status.Advice) == 0 {
+				if status := answer(r.scenario, api.Status, &recantpb.StatusRequest{}); status.Standby.Ready || !strings.Contains(strings.Join(status.Advice, " "), "could not take over") {
 					t.Fatalf("the status is %v", status)
 				}
 				startAll(r.standby...)

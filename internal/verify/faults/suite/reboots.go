@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/harbor-mutual/recant/recantpb"
@@ -50,7 +51,9 @@ func (e *episode) cutPowerAndVouch(string) error {
 		return err
 	}
 	via := pick(e.Rand, survivors...)
-	if err := e.awaitStatus("the advice to vouch", via, func(s *pb.StatusResponse) bool { return len(s.Advice) > 0 }); err != nil {
+	if err := e.awaitStatus("the advice to vouch", via, func(s *pb.StatusResponse) bool {
+		return strings.Contains(strings.Join(s.Advice, " "), "recant cluster vouch")
+	}); err != nil {
 		return err
 	}
 	began := time.Now()

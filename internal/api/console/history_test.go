@@ -143,7 +143,7 @@ func TestClusterShowsFailures(t *testing.T) {
 	b.see("Nodes up 3 of 3", "Shards available 512", "Largest clock offset", "99th percentile")
 	b.inspect("cluster")
 	s.Kill(2)
-	b.see("Nodes up 2 of 3", "Shards that need attention", "n3 down")
+	b.see("Nodes up 2 of 3", "Shards that need attention", "n3 down", "Down or out of reach: n3")
 	b.inspect("cluster-degraded")
 	s.Kill(0)
 	b.see("This node cannot be reached", "Nodes up 2 of 3")

@@ -15,7 +15,7 @@ import { resolutionPage } from './pages/resolution.js';
 import { reviewPage } from './pages/review.js';
 import { keysPage, rollbackPage } from './pages/rollback.js';
 import { rollbacksPage } from './pages/rollbacks.js';
-import { signInPage } from './pages/signin.js';
+import { signInAgain, signInPage } from './pages/signin.js';
 import { warnOfGaps } from './ui/gaps.js';
 import { onKey, showHelp } from './ui/keyboard.js';
 import { button, empty, heading } from './ui/parts.js';
@@ -71,12 +71,12 @@ function acceptToken() {
   history.replaceState(null, '', location.pathname + (given[2] && '#' + given[2]));
 }
 
-function show(signedOutBecause) {
+function show() {
   endVisit();
   acceptToken();
   if (!claims()) {
     document.title = 'Sign in · Recant';
-    fill(document.body, signInPage(token() ? 'the token in the link is incomplete' : signedOutBecause, show));
+    fill(document.body, signInPage(token() && 'the token in the link is incomplete', show));
     document.querySelector('input').focus();
     return;
   }
@@ -96,6 +96,7 @@ function show(signedOutBecause) {
 
 applyTheme();
 addEventListener('hashchange', () => show());
-addEventListener('signout', (event) => show(event.detail));
+addEventListener('signout', () => show());
+addEventListener('refused', (event) => signInAgain(event.detail, show));
 addEventListener('keydown', onKey);
 show();

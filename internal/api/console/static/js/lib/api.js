@@ -3,7 +3,7 @@
 import { ApiError, exchange } from './exchange.js';
 import { parseReply, stringify } from './json.js';
 import { query, visitSignal } from './route.js';
-import { signOut, token } from './session.js';
+import { token } from './session.js';
 
 /** The causal token: the largest version seen, so that each page shows what the last one did. */
 let after = '';
@@ -29,10 +29,10 @@ function replyOf(response, text) {
 }
 
 async function call(method, path, { body, signal, headers, limitMs = READ_LIMIT_MS }) {
-  const sent = after;
+  const [sent, bearer] = [after, token()];
   const { response, text } = await exchange(path, {
     method, signal, limitMs, body: body && stringify(body),
-    headers: { Authorization: `Bearer ${token()}`, ...(sent && { 'Recant-After': sent }), ...headers },
+    headers: { Authorization: `Bearer ${bearer}`, ...(sent && { 'Recant-After': sent }), ...headers },
   });
   if (method === 'GET' && TOO_LONG.includes(response.status)) {
     throw new ApiError('too_large', 'This filter is too long for an HTTP request. Choose one with fewer names, or use the command line.');
@@ -47,8 +47,29 @@ async function call(method, path, { body, signal, headers, limitMs = READ_LIMIT_
     after = '';
     return call(method, path, { body, signal, headers, limitMs });
   }
-  if (reply.error.code === 'unauthenticated') signOut(reply.error.message);
+  if (reply.error.code === 'unauthenticated') {
+    const stillHeld = bearer === token();
+    if (stillHeld) dispatchEvent(new CustomEvent('refused', { detail: reply.error.message }));
+    // Only a read has a signal. A change waits to be asked for again, as the next sign-in may be hours away.
+    if (signal) {
+      if (stillHeld) await nextSignIn(signal);
+      return call(method, path, { body, signal, headers, limitMs });
+    }
+  }
   throw new ApiError(reply.error.code, reply.error.message, reply);
+}
+
+/** Resolves once the tab has another token, or the signal aborts. */
+const nextSignIn = (signal) => signal.aborted || new Promise((resolve) => {
+  addEventListener('signin', resolve, { once: true, signal });
+  signal.addEventListener('abort', resolve);
+});
+
+/** Throws if the node refuses a token. */
+export async function checkToken(jwt) {
+  const { response, text } = await exchange('/v1/routes', { limitMs: CHANGE_LIMIT_MS, headers: { Authorization: `Bearer ${jwt}` } });
+  const { error } = replyOf(response, text);
+  if (error?.code === 'unauthenticated') throw new ApiError(error.code, error.message);
 }
 
 /** A read is abandoned when the user leaves the page, or when its own signal aborts. */

@@ -32,12 +32,16 @@ export function prefixesWithin(wanted = '') {
   return within.length > 0 && within[0] !== wanted ? within : undefined;
 }
 
+/** Whether a token says the same as the tab's own, in each of these claims. */
+export const agreesIn = (jwt, ...names) => names.every((name) => JSON.stringify(claims(jwt)?.[name]) === JSON.stringify(claims()?.[name]));
+
 export function signIn(jwt) {
   sessionStorage.setItem(STORED, jwt);
+  dispatchEvent(new Event('signin'));
 }
 
-/** Forgets the token and all else that the tab keeps, and has the sign-in page say why, if there is a reason. */
-export function signOut(reason) {
+/** Forgets the token and all else that the tab keeps. */
+export function signOut() {
   sessionStorage.clear();
-  dispatchEvent(new CustomEvent('signout', { detail: reason }));
+  dispatchEvent(new Event('signout'));
 }

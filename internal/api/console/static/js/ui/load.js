@@ -10,6 +10,7 @@ import { button, notice } from './parts.js';
 const ADVICE = {
   invalid: ['The request was refused'],
   too_large: ['That is too large'],
+  unauthenticated: ['Your last token was refused', 'Send this again, now that you have another.'],
   forbidden: ['Your token does not allow this', 'An operator can issue one that does.'],
   guard_violated: ['A guard refuses this', 'Nothing was written. The Guards page shows what it demands.'],
   not_found: ['Not found'],

@@ -19,6 +19,7 @@ type Query struct {
 	Equals, From, To any
 	// The rest are as in a [ScanQuery].
 	AsOf   Version
+	Permit string
 	Limit  uint32
 	Cursor string
 	Fields []string
@@ -45,7 +46,7 @@ func (q Query) request() (*recantpb.QueryRequest, error) {
 	}
 	req := &recantpb.QueryRequest{
 		Index: q.Index, Equals: encode(q.Equals), From: fieldrange.Bound(encode(q.From)), To: fieldrange.Bound(encode(q.To)),
-		AsOf: uint64(q.AsOf), Limit: q.Limit, Cursor: q.Cursor, Fields: q.Fields,
+		AsOf: uint64(q.AsOf), Permit: q.Permit, Limit: q.Limit, Cursor: q.Cursor, Fields: q.Fields,
 	}
 	if failure != nil {
 		return nil, recantpb.Invalidf("a query's value is not JSON: %v", failure)

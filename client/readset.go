@@ -55,7 +55,7 @@ func pageOf(reply *recantpb.ScanResponse, err error) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, err
 	}
-	return Snapshot{AsOf: Version(reply.AsOf), Records: recordsOf(reply.Records), Cursor: reply.Cursor, Range: rangeOf(reply), Gaps: reply.Gaps}, nil
+	return Snapshot{AsOf: Version(reply.AsOf), Permit: reply.Permit, Records: recordsOf(reply.Records), Cursor: reply.Cursor, Range: rangeOf(reply), Gaps: reply.Gaps}, nil
 }
 
 // rangeOf returns the keys that a page of a scan speaks for. If the page's read set does not say, as from

@@ -126,6 +126,7 @@ paths:
         - $ref: "#/components/parameters/after_key"
         - $ref: "#/components/parameters/through_key"
         - $ref: "#/components/parameters/as_of"
+        - $ref: "#/components/parameters/permit"
         - $ref: "#/components/parameters/only_fields"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -359,6 +360,7 @@ paths:
       summary: List targeted keys with their outcomes
       parameters:
         - $ref: "#/components/parameters/outcome"
+        - $ref: "#/components/parameters/deleted"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -1190,6 +1192,8 @@ components:
     node: {name: node, in: path, required: true, schema: {type: string}, description: "A node's name."}
     index: {name: name, in: path, required: true, schema: {type: string}, description: "An index's name."}
     as_of: {name: as_of, in: query, schema: {$ref: "#/components/schemas/Bound"}}
+    permit: {name: permit, in: query, schema: {$ref: "#/components/schemas/Permit"}}
+    deleted: {name: deleted, in: query, schema: {type: boolean, enum: [true]}, description: "Only the keys whose revert deletes the record."}
     only_fields: {name: field, in: query, schema: {$ref: "#/components/schemas/OnlyFields"}}
     turn_ms:
       name: turn_ms
@@ -1311,6 +1315,8 @@ components:
         cursor: {$ref: "#/components/schemas/Cursor"}
         read_set: {$ref: "#/components/schemas/ReadSet"}
         gaps: {$ref: "#/components/schemas/Gaps"}
+        permit: {$ref: "#/components/schemas/Permit"}
+    Permit: {type: string, description: "From the first page of a scan or a query of the present. Sent with that page's as_of, it spares the same caller the role auditor for an hour."}
     Intent:
       type: object
       description: The work that a write or a transaction is the whole of, so that a replay can do it again.
@@ -1544,6 +1550,7 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         as_of: {$ref: "#/components/schemas/Bound"}
+        permit: {$ref: "#/components/schemas/Permit"}
         fields: {$ref: "#/components/schemas/OnlyFields"}
         values: {type: boolean, default: true, description: "False gives versions alone. Not with fields."}
     Scalar: {type: [string, number, boolean, "null"]}
@@ -1557,6 +1564,7 @@ components:
         from: {$ref: "#/components/schemas/Scalar"}
         to: {$ref: "#/components/schemas/Scalar"}
         as_of: {$ref: "#/components/schemas/Bound"}
+        permit: {$ref: "#/components/schemas/Permit"}
         fields: {$ref: "#/components/schemas/OnlyFields"}
         limit: {$ref: "#/components/schemas/Limit"}
         cursor: {$ref: "#/components/schemas/Cursor"}

@@ -124,6 +124,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [undo-as-a-unit](undo-as-a-unit.md) | Reverting and settling a transaction whole, and many of them to one commit |
 | [capped-memory](capped-memory.md) | The bad day and the limits on nodes of 3 GiB, and why three limits were lowered |
 | [partitions](partitions.md) | How a prefix comes to be placed by its braced part, and what jobs gain |
+| [permits](permits.md) | Letting a reader list two prefixes at one moment, without giving it the past |
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |
 | [memory-limits](memory-limits.md) | Reserving memory before a read uses it |

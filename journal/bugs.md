@@ -259,3 +259,7 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A sweep of a large group stopped its whole node](bugs/sweep-of-heads-stops-the-node.md).
 - [A takeover through a standby's URL never reached it](bugs/takeover-by-url-misses-the-standby.md).
 - [A transaction once held its lock for 7.5 s after another node was killed](bugs/lock-outlasts-a-kill.md).
+- [The status gave no advice for a node that was down](bugs/no-advice-for-a-node-that-is-down.md), or [a group with only empty disks](bugs/empty-heirs-wait-without-advice.md).
+- [A plan's deletions could not be listed alone](bugs/deletions-cannot-be-listed-alone.md).
+- [An expired token lost what was typed in the console](bugs/expired-token-loses-what-was-typed.md).
+- [curl drops a partition's braces](bugs/curl-drops-braces.md).

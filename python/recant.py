@@ -231,6 +231,8 @@ class Snapshot(list):
     def __init__(self, reply: dict, values: bool = True):
         super().__init__(Record._of(row, values) for row in reply["records"])
         self.as_of: str = reply["as_of"]
+        #: Comes with the first page of a list of the present. For an hour, it lets the same caller pass as_of without being an auditor.
+        self.permit: str | None = reply.get("permit")
         #: Continues a scan. It is None on the last page.
         self.cursor: str | None = reply.get("cursor")
         #: Stands for all of it in the read_sets of a later write: for a page, its range of keys, deletions included.
@@ -586,11 +588,14 @@ class Client:
         absence.open_conflicts, absence.read_set = record.open_conflicts, record.read_set
         raise absence
 
-    def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
+    def read(self, keys: Iterable[str], *, as_of: str | None = None, permit: str | None = None, fields: Iterable[str] | None = None,
+             values: bool = True) -> Snapshot:
         """Return records from one snapshot, in order, absent ones included: whole, with only some fields, or with no values."""
         body = {"keys": _listed(keys), "as_of": as_of}
         if fields is not None:  # a node of an earlier release refuses these names
             body["fields"] = _names(fields)
+        if permit is not None:
+            body["permit"] = permit
         if not values:
             body["values"] = False
         return Snapshot(self.call("POST", "/v1/read", body, changes=False), values)
@@ -644,18 +649,19 @@ class Client:
         return self._send("POST", "/v1/write", {"writes": keyed}, {}, changes=True)["results"]
 
     def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
-             fields: Iterable[str] | None = None) -> Scan:
+             permit: str | None = None, fields: Iterable[str] | None = None) -> Scan:
         """Iterate over the records under a prefix, in key order, from one snapshot: those above the key after, and up to the key through."""
-        return Scan(self._pages(self.scan_page, prefix, after=after, through=through, as_of=as_of, fields=_names(fields)))
+        return Scan(self._pages(self.scan_page, prefix, after=after, through=through, as_of=as_of, permit=permit, fields=_names(fields)))
 
     def scan_page(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
-                  limit: int | None = None, cursor: str | None = None, fields: Iterable[str] | None = None) -> Snapshot:
+                  permit: str | None = None, limit: int | None = None, cursor: str | None = None, fields: Iterable[str] | None = None) -> Snapshot:
         """Return one page of a scan."""
-        query = {"prefix": prefix, "after": after, "through": through, "as_of": as_of, "limit": limit, "cursor": cursor, "field": _names(fields)}
+        query = {"prefix": prefix, "after": after, "through": through, "as_of": as_of, "permit": permit, "limit": limit, "cursor": cursor,
+                 "field": _names(fields)}
         return Snapshot(self.call("GET", "/v1/records", query=query))
 
     def query(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Scan:
-        """Iterate over the records whose indexed field equals a value, or is from from_ up to to, by value and then by key. It also takes as_of."""
+        """Iterate over the records whose indexed field equals a value, or is from from_ up to to, by value and then by key. It also takes as_of and permit."""
         return Scan(self._pages(self.query_page, index, fields=_names(fields), **options))
 
     def query_page(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Snapshot:
@@ -1266,10 +1272,11 @@ class Editor:
         self._view.add_record(record, present)
         return record
 
-    def read(self, keys: Iterable[str], *, as_of: str | None = None, fields: Iterable[str] | None = None, values: bool = True) -> Snapshot:
+    def read(self, keys: Iterable[str], *, as_of: str | None = None, permit: str | None = None, fields: Iterable[str] | None = None,
+             values: bool = True) -> Snapshot:
         """Do as Client.read does."""
         self._refuse_if_ended()
-        snapshot = self._client.read(keys, as_of=as_of, fields=fields, values=values)
+        snapshot = self._client.read(keys, as_of=as_of, permit=permit, fields=fields, values=values)
         if not as_of:
             self._view.moments.add(snapshot.as_of)
         for record in snapshot:
@@ -1277,14 +1284,14 @@ class Editor:
         return snapshot
 
     def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
-             fields: Iterable[str] | None = None) -> Iterator[Record]:
+             permit: str | None = None, fields: Iterable[str] | None = None) -> Iterator[Record]:
         """Do as Client.scan does. However long the scan is, it counts as one read.
 
         That read is of every key up to the last one yielded, deletions included, and of the whole range once it has ended.
         The records show the edit's own saves.
         """
         fields = _names(fields)
-        return self._scan(self._showing(as_of, fields, lambda record: record.exists), prefix, after, through, as_of, fields)
+        return self._scan(self._showing(as_of, fields, lambda record: record.exists), prefix, after, through, as_of, permit, fields)
 
     def query(self, index: str, *, fields: Iterable[str] | None = None, **options: Any) -> Iterator[Record]:
         """Do as Client.query does. It counts as one read, of all the pages that it has fetched. The records show the edit's own saves."""
@@ -1292,7 +1299,7 @@ class Editor:
         return self._query(self._showing(options.get("as_of"), fields, _Lookup(self._client, index, options).holds), index, fields=fields, **options)
 
     def _scan(self, show: _Show, prefix: str, after: str | None, through: str | None, as_of: str | None = None,
-              fields: list[str] | None = None) -> Iterator[Record]:
+              permit: str | None = None, fields: list[str] | None = None) -> Iterator[Record]:
         scan: dict = {}
 
         def reach(page: Snapshot, end: str | None) -> None:
@@ -1300,7 +1307,7 @@ class Editor:
                 self._view.scans.append(scan)
             scan.update(prefix=prefix, after=after or None, through=end or None, as_of=page.as_of)
 
-        for page in self._client._pages(self._client.scan_page, prefix, after=after, through=through, as_of=as_of, fields=fields):
+        for page in self._client._pages(self._client.scan_page, prefix, after=after, through=through, as_of=as_of, permit=permit, fields=fields):
             self._refuse_if_ended()
             if not as_of:
                 self._view.moments.add(page.as_of)

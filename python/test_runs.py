@@ -123,6 +123,26 @@ class Runs(unittest.TestCase):
         self.assertEqual(list(self.client.scan(name, as_of=before)), [])
         self.assertRaises(TypeError, self.client.scan_page, object())
 
+    def test_a_reader_lists_two_prefixes_at_one_moment(self) -> None:
+        token = self.client.call("POST", "/v1/tokens", {"subject": "ann", "roles": ["writer"]})["token"]
+        ann = recant.Client(os.environ["RECANT_ADDR"], token, retry_for=60)
+        self.addCleanup(ann.close)
+        self.client.create_index("permitted", "permitted/b/", "n")
+        ann.put("permitted/b/1", {"n": 1})
+        first = ann.query_page("permitted", equals=2)
+        ann.put("permitted/b/2", {"n": 1})
+        at = {"as_of": first.as_of, "permit": first.permit}
+
+        def look(reader: recant.Client | recant.Editor) -> None:
+            for records in reader.scan("permitted/b/", **at), reader.query("permitted", equals=1, **at), reader.read(["permitted/b/1", "permitted/b/2"], **at):
+                self.assertEqual([record.key for record in records if record.exists], ["permitted/b/1"])
+
+        look(ann)
+        ann.edit(lambda edit: (look(edit), edit.put("permitted/sum", 1)))
+        with self.assertRaises(recant.Error) as refusal:
+            ann.scan_page("permitted/b/", as_of=first.as_of)
+        self.assertEqual(refusal.exception.code, "forbidden")
+
     def test_a_task_that_outlives_a_function_may_write(self) -> None:
         async def later() -> str:
             return self.client.put("outlives", 1)

@@ -82,7 +82,9 @@ type QueryRequest struct {
 	Limit  uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	Cursor string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// As in GetRequest.
-	Fields        []string `protobuf:"bytes,8,rep,name=fields,proto3" json:"fields,omitempty"`
+	Fields []string `protobuf:"bytes,8,rep,name=fields,proto3" json:"fields,omitempty"`
+	// As in ScanRequest.
+	Permit        string `protobuf:"bytes,50,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *QueryRequest) GetFields() []string {
 		return x.Fields
 	}
 	return nil
+}
+
+func (x *QueryRequest) GetPermit() string {
+	if x != nil {
+		return x.Permit
+	}
+	return ""
 }
 
 type Index struct {
@@ -631,7 +640,7 @@ var File_recantpb_lookup_proto protoreflect.FileDescriptor
 
 const file_recantpb_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x15recantpb/lookup.proto\x12\trecant.v1\"\xbb\x01\n" +
+	"\x15recantpb/lookup.proto\x12\trecant.v1\"\xd3\x01\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x16\n" +
 	"\x06equals\x18\x02 \x01(\fR\x06equals\x12\x12\n" +
@@ -640,7 +649,8 @@ const file_recantpb_lookup_proto_rawDesc = "" +
 	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\a \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06fields\x18\b \x03(\tR\x06fields\"\xbb\x01\n" +
+	"\x06fields\x18\b \x03(\tR\x06fields\x12\x16\n" +
+	"\x06permit\x182 \x01(\tR\x06permit\"\xbb\x01\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +

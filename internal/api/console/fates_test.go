@@ -256,6 +256,12 @@ func theKeysSayWhichAreDeleted(k *books) {
 		if n := strings.Count(k.text(), deleted); n != 37 {
 			k.t.Errorf("%d keys say %q, want 37", n, deleted)
 		}
+		k.open("keys?outcome=deleted&id=" + k.id)
+		k.see("plan/line " + deleted)
+		k.lacks("plan/account")
+		if n := k.count("tbody tr"); n != 37 {
+			k.t.Errorf("%d deletions are listed, want 37", n)
+		}
 	}
 	k.rollBack(true, "planned")
 	wantList("would delete", "would revert")

@@ -87,6 +87,7 @@ var calls = map[string]proto.Message{
 	`POST /v1/rollbacks/r1/pause {}`:                     control(pb.RollbackAction_ROLLBACK_ACTION_PAUSE),
 	`POST /v1/rollbacks/r1/resume`:                       control(pb.RollbackAction_ROLLBACK_ACTION_RESUME),
 	`POST /v1/rollbacks/r1/cancel`:                       control(pb.RollbackAction_ROLLBACK_ACTION_CANCEL),
+	`GET /v1/rollbacks/r1/keys?deleted=true`:             &pb.ListRollbackKeysRequest{Id: "r1", Deleted: true, Limit: 100},
 	`GET /v1/rollbacks/r1/keys?outcome=reverted`:         &pb.ListRollbackKeysRequest{Id: "r1", Outcome: pb.Outcome_OUTCOME_REVERTED, Limit: 100},
 	`GET /v1/rollbacks/r1/conflicts?state=open&prefix=p`: &pb.ListConflictsRequest{Id: "r1", State: pb.ConflictState_CONFLICT_STATE_OPEN, Prefix: "p", Limit: 100},
 	`GET /v1/rollbacks/r1/conflicts/a%2Fb/c`:             &pb.GetConflictRequest{Id: "r1", Key: "a/b/c", Limit: 100},

@@ -70,6 +70,16 @@ func (q *query) filter(name string) string {
 	})
 }
 
+// only takes a filter that has no opposite.
+func (q *query) only(name string) bool {
+	return take(q, name, func(text string) (bool, error) {
+		if text != "true" {
+			return false, recantpb.Invalidf("can only be true; leave it out if it should not apply")
+		}
+		return true, nil
+	})
+}
+
 func (q *query) asOf() uint64 { return uint64(take(q, "as_of", hlc.ParseBound)) }
 
 func (q *query) limit() uint32 {

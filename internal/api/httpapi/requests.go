@@ -20,7 +20,8 @@ func writeRequest(op recantpb.Op) func(*input) (*recantpb.Write, error) {
 func scanRequest(in *input) *recantpb.ScanRequest {
 	q := &in.query
 	return &recantpb.ScanRequest{
-		Prefix: q.text("prefix"), After: q.text("after"), Through: q.text("through"), AsOf: q.asOf(), Limit: q.limit(), Cursor: q.text("cursor"), Fields: q.each("field"),
+		Prefix: q.text("prefix"), After: q.text("after"), Through: q.text("through"), AsOf: q.asOf(), Permit: q.text("permit"),
+		Limit: q.limit(), Cursor: q.text("cursor"), Fields: q.each("field"),
 	}
 }
 
@@ -40,7 +41,7 @@ func controlRequest(action recantpb.RollbackAction) func(*input) (*recantpb.Cont
 
 func rollbackKeysRequest(in *input) *recantpb.ListRollbackKeysRequest {
 	q := &in.query
-	return &recantpb.ListRollbackKeysRequest{Id: in.id, Outcome: enum[recantpb.Outcome](q, "outcome"), Limit: q.limit(), Cursor: q.text("cursor")}
+	return &recantpb.ListRollbackKeysRequest{Id: in.id, Outcome: enum[recantpb.Outcome](q, "outcome"), Deleted: q.only("deleted"), Limit: q.limit(), Cursor: q.text("cursor")}
 }
 
 // conflictKey is the rest of the path or, if there is none, a parameter. A browser cannot put "." or ".." in a path.

@@ -13,14 +13,18 @@ import (
 
 // Query returns a page of the records that an index finds.
 func (s *Service) Query(ctx context.Context, c Caller, req *recantpb.QueryRequest) (*recantpb.ScanResponse, error) {
-	return serve(ctx, s, c, readRule("query", req.AsOf), func() (*recantpb.ScanResponse, error) {
-		if err := cmp.Or(checkIndexName(req.Index), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor)); err != nil {
+	return serve(ctx, s, c, permitRule("query", req), func() (*recantpb.ScanResponse, error) {
+		if err := cmp.Or(s.checkPermit(c, req, req.Cursor != ""), checkIndexName(req.Index), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor)); err != nil {
 			return nil, err
 		}
 		if err := s.holdFields(c, req.Fields, math.MaxInt); err != nil {
 			return nil, err
 		}
-		return s.finishPage(s.deps.Indexes.Query(ctx, c.author(), req, c.checkIndexReach))
+		resp, err := s.deps.Indexes.Query(ctx, c.author(), req, c.checkIndexReach)
+		if err != nil {
+			return nil, err
+		}
+		return s.finishPage(c, resp, req.AsOf == 0 && req.Cursor == ""), nil
 	})
 }
 

@@ -169,7 +169,10 @@ func fillGaps(all, read []*recantpb.Record) []*recantpb.Record {
 
 // Read reads all its keys from one snapshot, or fails.
 func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error) {
-	return serve(ctx, s, c, readRule("read", req.AsOf), func() (*recantpb.ReadResponse, error) {
+	return serve(ctx, s, c, permitRule("read", req), func() (*recantpb.ReadResponse, error) {
+		if err := s.checkPermit(c, req, false); err != nil {
+			return nil, err
+		}
 		if len(req.Keys) == 0 {
 			return nil, recantpb.Invalidf("a read needs at least one key")
 		}
@@ -195,25 +198,31 @@ func (s *Service) Read(ctx context.Context, c Caller, req *recantpb.ReadRequest)
 
 // Scan returns a page of the records under a prefix.
 func (s *Service) Scan(ctx context.Context, c Caller, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error) {
-	return serve(ctx, s, c, readRule("scan", req.AsOf), func() (*recantpb.ScanResponse, error) {
-		err := cmp.Or(c.checkRange(req.Prefix, req.After, req.Through), c.checkSystemRead(req.Prefix), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor))
+	return serve(ctx, s, c, permitRule("scan", req), func() (*recantpb.ScanResponse, error) {
+		err := cmp.Or(s.checkPermit(c, req, req.Cursor != ""),
+			c.checkRange(req.Prefix, req.After, req.Through), c.checkSystemRead(req.Prefix), checkFields(req.Fields, false), s.openPage(&req.Limit, &req.Cursor))
 		if err != nil {
 			return nil, err
 		}
 		if err := s.holdFields(c, req.Fields, math.MaxInt); err != nil {
 			return nil, err
 		}
-		return s.finishPage(s.deps.Records.Scan(ctx, c.author(), req))
+		resp, err := s.deps.Records.Scan(ctx, c.author(), req)
+		if err != nil {
+			return nil, err
+		}
+		return s.finishPage(c, resp, req.AsOf == 0 && req.Cursor == ""), nil
 	})
 }
 
-func (s *Service) finishPage(resp *recantpb.ScanResponse, err error) (*recantpb.ScanResponse, error) {
-	if err != nil {
-		return nil, err
-	}
+// finishPage completes a page. It is present if the request has just taken its snapshot.
+func (s *Service) finishPage(c Caller, resp *recantpb.ScanResponse, present bool) *recantpb.ScanResponse {
 	s.seal(&resp.Cursor)
 	resp.Gaps = s.gapsAt(resp.AsOf, nil)
-	return resp, nil
+	if present && resp.AsOf != 0 {
+		resp.Permit = s.permit(c, resp.AsOf)
+	}
+	return resp
 }
 
 // gapsAt returns the gaps in which a past moment of some keys lies.

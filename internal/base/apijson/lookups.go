@@ -25,12 +25,13 @@ func DecodeQuery(body []byte) (*recantpb.QueryRequest, error) {
 		Index  string         `json:"index"`
 		Values fieldValues    `json:",embed"`
 		AsOf   instant        `json:"as_of"`
+		Permit string         `json:"permit"`
 		Fields someOf[string] `json:"fields"`
 		Limit  uint32         `json:"limit"`
 		Cursor string         `json:"cursor"`
 	}
 	err := Decode(body, &form)
-	req := &recantpb.QueryRequest{Index: form.Index, AsOf: uint64(form.AsOf), Fields: form.Fields, Limit: form.Limit, Cursor: form.Cursor}
+	req := &recantpb.QueryRequest{Index: form.Index, AsOf: uint64(form.AsOf), Permit: form.Permit, Fields: form.Fields, Limit: form.Limit, Cursor: form.Cursor}
 	req.Equals, req.From, req.To = form.Values.given()
 	return req, err
 }

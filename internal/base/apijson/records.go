@@ -147,6 +147,7 @@ type recordPage struct {
 	Cursor  string             `json:"cursor,omitzero"`
 	ReadSet string             `json:"read_set,omitzero"`
 	Gaps    []*recantpb.Gap    `json:"gaps,omitempty"`
+	Permit  string             `json:"permit,omitzero"`
 }
 
 func getForm(r *recantpb.GetResponse) recordPage {
@@ -158,7 +159,7 @@ func readForm(r *recantpb.ReadResponse) recordPage {
 }
 
 func scanForm(r *recantpb.ScanResponse) recordPage {
-	return recordPage{version(r.AsOf), r.Records, r.Cursor, r.ReadSet, r.Gaps}
+	return recordPage{version(r.AsOf), r.Records, r.Cursor, r.ReadSet, r.Gaps, r.Permit}
 }
 
 func auditForm(r *recantpb.AuditResponse) any {

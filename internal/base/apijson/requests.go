@@ -29,12 +29,13 @@ func DecodeRead(body []byte) (*recantpb.ReadRequest, error) {
 	var form struct {
 		Keys   someOf[string] `json:"keys"`
 		AsOf   instant        `json:"as_of"`
+		Permit string         `json:"permit"`
 		Fields someOf[string] `json:"fields"`
 		Values *bool          `json:"values"`
 	}
 	err := Decode(body, &form)
 	return &recantpb.ReadRequest{
-		Keys: form.Keys, AsOf: uint64(form.AsOf), Fields: form.Fields, NoValues: form.Values != nil && !*form.Values, WithReadSet: true,
+		Keys: form.Keys, AsOf: uint64(form.AsOf), Permit: form.Permit, Fields: form.Fields, NoValues: form.Values != nil && !*form.Values, WithReadSet: true,
 	}, err
 }
 

@@ -207,6 +207,7 @@ func (a *app) rollbackKeysCommand() *cobra.Command {
 		Example: "  recant rollback keys last --outcome reverted --format csv",
 	}
 	enumFlag(cmd.Flags(), &req.Outcome, "outcome", "only keys with this `outcome`: reverted, conflict or already_undone")
+	cmd.Flags().BoolVar(&req.Deleted, "deleted", false, "only keys whose revert deletes the record")
 	options := listFlags(cmd)
 	return a.aboutRollback(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		status, err := c.Service().GetRollback(ctx, &recantpb.GetRollbackRequest{Id: args[0]})

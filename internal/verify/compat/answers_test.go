@@ -98,7 +98,7 @@ func (s *site) interview() (answers []answer) {
 
 // unstored names the fields that say when a question was answered.
 var unstored = []string{
-	"Rollback.traced_to", "AuditResponse.as_of", "Summary.as_of", "ScanResponse.as_of", "ScanResponse.read_set",
+	"Rollback.traced_to", "AuditResponse.as_of", "Summary.as_of", "ScanResponse.as_of", "ScanResponse.read_set", "ScanResponse.permit",
 	"GroupConflictsResponse.as_of", "ListConflictsResponse.as_of", "ConflictDetail.as_of", "ConflictPath.as_of",
 }
 

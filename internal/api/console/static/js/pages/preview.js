@@ -29,7 +29,7 @@ export const preview = (id, isPlan) => load(async () => {
       card('Fields changed later', names(reply.later_fields, fieldCode), h('span.muted', `${plural(reply.mergeable, 'conflict')} can merge`))),
     reply.deleted_keys && card(isPlan ? 'Records that it would delete' : 'Records that it deleted',
       h('div.padded', h('span.terms', reply.deleted_keys.map((key) => recordLink(key)))),
-      [h('span.muted', `${reply.deleted_keys.length} of ${plural(reply.rollback.counts.deleted, 'record')}`), h('a', { href: href('keys', { id, outcome: 'reverted' }) }, 'The list of keys marks each')]),
+      [h('span.muted', `${reply.deleted_keys.length} of ${plural(reply.rollback.counts.deleted, 'record')}`), h('a', { href: href('keys', { id, outcome: 'deleted' }) }, 'List them all')]),
     card('Samples of the targets', table([
       { title: 'Record', cell: ({ key }) => recordLink(key, { 'data-row': true }), style: 'name' },
       { title: 'Time (UTC)', cell: ({ key, version }) => changedAbout(key, version), style: 'tight' },

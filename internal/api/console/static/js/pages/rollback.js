@@ -211,9 +211,10 @@ export function keysPage({ id = '', outcome }) {
   const open = ({ key, outcome: result }) =>
     recordLink(key, { 'data-row': true, ...(result === 'conflict' && { href: href('conflict', { id, key }) }) });
   const status = statusOf(id);
-  const fetchPage = async (cursor) => ({ ...await api.get(api.path`/v1/rollbacks/${id}/keys`, { outcome, limit: 100, cursor }), rollback: await status });
+  const filter = outcome === 'deleted' ? { deleted: 'true' } : { outcome };
+  const fetchPage = async (cursor) => ({ ...await api.get(api.path`/v1/rollbacks/${id}/keys`, { ...filter, limit: 100, cursor }), rollback: await status });
   const draw = (keys, { rollback }) => table([{ title: 'Key', cell: open }, { title: 'Outcome', cell: (row) => badge(outcomeOf(row, rollback && neverStarted(rollback))) }], keys);
-  const outcomes = [['', 'Any'], ['reverted', 'Reverted'], ['conflict', 'Conflict'], ['already_undone', 'Already undone']];
+  const outcomes = [['', 'Any'], ['reverted', 'Reverted'], ['deleted', 'Reverted by deleting the record'], ['conflict', 'Conflict'], ['already_undone', 'Already undone']];
   return [
     rollbackHeading(id, 'keys', { beside: stateBadge(status) }),
     form('card filters', (fields) => go('keys', { id, ...fields }), choice('Outcome', 'outcome', outcome, outcomes), h('button', 'Filter')),

@@ -46,6 +46,11 @@ public final class Lookup {
     return new Lookup(Json.with(fields, "as_of", moment));
   }
 
+  /** Does as {@link Range#at} does. */
+  public Lookup at(Snapshot first) {
+    return new Lookup(first.pin(fields));
+  }
+
   public Lookup pageSize(int records) {
     return new Lookup(Json.with(fields, "limit", records));
   }

@@ -32,6 +32,11 @@ public final class Range {
     return new Range(Json.with(fields, "as_of", moment));
   }
 
+  /** Reads at the moment of another list's first page. For an hour, the caller who got that needs no role auditor. */
+  public Range at(Snapshot first) {
+    return new Range(first.pin(fields));
+  }
+
   public Range pageSize(int records) {
     return new Range(Json.with(fields, "limit", records));
   }
@@ -45,7 +50,7 @@ public final class Range {
 
   /** Returns it as a write declares it, up to a key or, for null, to its end. */
   ObjectNode declared(String moment, String reached) {
-    ObjectNode scan = fields.deepCopy().put("as_of", moment).without("limit");
+    ObjectNode scan = fields.deepCopy().put("as_of", moment).without(List.of("limit", "permit"));
     return reached == null ? scan : scan.put("through", reached);
   }
 

@@ -115,6 +115,11 @@ public final class Recant {
     return Snapshot.of(transport.read("/v1/read", Json.with(Json.object(), "as_of", asOf).set("keys", Json.texts(keys))), mapper);
   }
 
+  /** Reads keys as {@link Range#at} scans. */
+  public Snapshot readAt(Collection<String> keys, Snapshot first) {
+    return Snapshot.of(transport.read("/v1/read", first.pin(Json.object()).set("keys", Json.texts(keys))), mapper);
+  }
+
   public Rows<StoredRecord> scan(String prefix) {
     return scan(Range.prefix(prefix));
   }

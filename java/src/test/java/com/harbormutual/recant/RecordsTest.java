@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -74,6 +75,20 @@ final class RecordsTest extends OnCluster {
     assertEquals(1, CLIENT.scan(Range.prefix(prefix).asOf(first)).stream().count());
     CLIENT.write(Write.put(other, 1).builtOn(CLIENT.get(key).readSet()));
     assertEquals(Set.of(key), keysRead(other));
+  }
+
+  @Test
+  void aReaderListsTwoRangesAtOneMoment() {
+    JsonNode issued = CLIENT.transport.change("POST", "/v1/tokens", Json.object().put("subject", "ann").set("roles", Json.texts(List.of("writer"))), Map.of());
+    Recant ann = Recant.builder(System.getenv("RECANT_ADDR"), issued.get("token").textValue()).build();
+    ann.write(Write.put(key, 1));
+    Snapshot first = ann.scanPage(Range.prefix(prefix + "none/"), null);
+    ann.write(Write.put(other, 1));
+    assertEquals(List.of(key), ann.scan(Range.prefix(prefix).at(first)).stream().map(StoredRecord::key).toList());
+    assertEquals(List.of(true, false), ann.readAt(List.of(key, other), first).records().stream().map(StoredRecord::exists).toList());
+    ann.edit(edit -> edit.put(prefix + "sum", edit.scan(Range.prefix(prefix).at(first)).stream().count()));
+    assertEquals(1, ann.get(prefix + "sum").value().intValue());
+    fails(Code.FORBIDDEN, () -> ann.scanPage(Range.prefix(prefix).asOf(first.asOf()), null));
   }
 
   @Test

@@ -263,3 +263,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A plan's deletions could not be listed alone](bugs/deletions-cannot-be-listed-alone.md).
 - [An expired token lost what was typed in the console](bugs/expired-token-loses-what-was-typed.md).
 - [curl drops a partition's braces](bugs/curl-drops-braces.md).
+- [A backup's place could be set as the archive of the cluster that was restored from it](bugs/backups-place-becomes-the-archive.md).

@@ -265,7 +265,8 @@ func (a *Archive) getFrom(ctx context.Context, job Job, location, witness string
 
 // Mark checks that this node can write a new marker to a location, and read it back whole and in part.
 func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ error) {
-	if err := a.opts.Settings().CheckWritable(location); err != nil {
+	settings := a.opts.Settings()
+	if err := settings.CheckWritable(location); err != nil {
 		return "", err
 	}
 	p := Present{rand.Text(), a, location}
@@ -286,6 +287,10 @@ func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ e
 	}
 	if err != nil {
 		return "", recantpb.Invalidf("the archive at %s cannot be used: %s", location, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message)
+	}
+	// A link or a second mount gives the backup's place another name. Every bundle would then seem to have been copied.
+	if settings.Backup != "" && (Present{p.Marker, a, settings.Backup}).findMarker(ctx) == nil {
+		return "", settings.CheckWritable(settings.Backup)
 	}
 	return p.Marker, nil
 }

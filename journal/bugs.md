@@ -264,3 +264,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [An expired token lost what was typed in the console](bugs/expired-token-loses-what-was-typed.md).
 - [curl drops a partition's braces](bugs/curl-drops-braces.md).
 - [A backup's place could be set as the archive of the cluster that was restored from it](bugs/backups-place-becomes-the-archive.md).
+- [A replay carried another job's bad value where that job's rollback could not see it](bugs/replay-hides-other-jobs-value.md).
+- [A replayed scan can hide a second job's damage](bugs/replayed-scan-hides-other-job.md).

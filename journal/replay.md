@@ -33,7 +33,7 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 - A lookup depends on every damaged key under its prefix, as any of them may belong in it. With over about 150,000 of those it is `too_large`.
 - A scan is given whole, even to a function that stops at its first row.
 - A total that every payment adds to joins them all in one set.
-- Declaring a tainted version would taint the resolve. So a set that newly reads another set's computed value declares only the good version that this came from.
+- Declaring a tainted version would taint the resolve. So a set declares [the good versions that its values come from](bugs/replay-hides-other-jobs-value.md), and is `too_large` past 1,000.
 
 ## Tests
 

@@ -94,7 +94,7 @@ func (e *evaluation) callOf(m *memo) *recantpb.ReplayCall {
 func (e *evaluation) undeclared(l *line, moment uint64) value {
 	v := e.input(l, moment)
 	e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(max(v.source, recantpb.NeverExisted))})
-	if v.computed {
+	if e.noteOrigin(v, true); v.by != nil {
 		e.sources = append(e.sources, change.Ref{Key: l.key, Version: recantpb.NeverExisted})
 	}
 	return v
@@ -165,7 +165,7 @@ func (e *evaluation) apply(saves []*recantpb.ReplaySave) {
 		if i < len(s.keys) {
 			e.put(l, after[i])
 		} else if !bytes.Equal(after[i], before[i].json) {
-			e.stray(l, value{json: after[i], source: before[i].source, computed: true, swayed: true})
+			e.stray(l, value{json: after[i], source: before[i].source, by: s, stray: true, swayed: true})
 		}
 	}
 }
@@ -195,7 +195,7 @@ func (e *evaluation) stray(l *line, v value) {
 		e.failure = otherRollback
 		return
 	}
-	e.outputs = append(e.outputs, output{l, v, true})
+	e.outputs = append(e.outputs, output{l, v})
 	n := sort.Search(len(l.strays), func(i int) bool { return l.strays[i].commit >= s.commit })
 	for i := n; i < len(l.strays) && l.strays[i].commit == s.commit; i++ {
 		if l.strays[i] == s {

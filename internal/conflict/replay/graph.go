@@ -82,9 +82,10 @@ type value struct {
 	unknown *obstacle
 	// swayed says that it follows from a stray.
 	swayed bool
-	// source is the last good version that it comes from, and computed says that steps lie between.
-	source   uint64
-	computed bool
+	// source is the last good version that it comes from, and by the last of any steps that lie between. With stray, it is that step's stray.
+	source uint64
+	by     *step
+	stray  bool
 	// detached says that no chain of reads leads from the version that was really there to the source.
 	detached bool
 }

@@ -114,6 +114,7 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 		}
 		if l.mayDiffer(moment, &e.delay) {
 			values[l.key] = e.input(l, moment)
+			e.noteOrigin(values[l.key], isNew(l.key))
 		}
 	}
 	placed := map[string]*recantpb.ReplayRecord{}

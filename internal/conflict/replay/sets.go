@@ -27,6 +27,7 @@ type set struct {
 	obstacle *obstacle
 	sources  []change.Ref
 	ranges   []change.Scan
+	origins  []origin
 	swayed   bool
 }
 
@@ -99,6 +100,12 @@ func (g *graph) sets() (sets []*set) {
 	for i, s := range g.order {
 		if homes[i] != nil {
 			into := setOf(homes[i])
+			into.origins = append(into.origins, s.origins...)
+			for _, out := range s.outputs {
+				if out.stray {
+					into.origins = append(into.origins, origin{s, true})
+				}
+			}
 			if into.sources, into.ranges = append(into.sources, s.sources...), append(into.ranges, s.ranges...); len(s.swayedBy) > 0 || s.torn || !s.first.Tainted {
 				into.obstacle = cmp.Or(into.obstacle, s.failure)
 			}
@@ -122,6 +129,9 @@ func (s *set) add(g *graph, l *line) {
 	}
 	if l.final.detached && l.final.source != 0 {
 		s.sources = append(s.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(l.final.source)})
+	}
+	if l.final.detached && l.final.by != nil {
+		s.origins = append(s.origins, origin{l.final.by, true})
 	}
 	if l.onset != 0 || l.obstacle == nil && (l.changed() && l.final.swayed || len(l.newLinks) > 0) {
 		s.lines = append(s.lines, l)

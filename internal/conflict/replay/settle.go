@@ -36,6 +36,9 @@ func (x *session) settle(ctx context.Context, job *budget.Job) error {
 		if err := job.Step(ctx); err != nil {
 			return err
 		}
+		if s.obstacle == nil && len(s.origins) > 0 {
+			s.sources = append(s.sources, g.sourcesOf(s.origins)...)
+		}
 		s.sources = change.SortRefs(s.sources)
 		p := part{set: s, together: s.lines}
 		if s.obstacle == nil && (x.tries > 0 || !p.fits()) { // a key that stays the same needs no place in the transaction, and may be the busy one

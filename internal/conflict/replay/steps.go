@@ -60,12 +60,12 @@ type result struct {
 	// sources and ranges are what the outputs come from, beside what the step declared.
 	sources []change.Ref
 	ranges  []change.Scan
+	origins []origin
 }
 
 type output struct {
 	*line
 	value
-	stray bool
 }
 
 func (s *step) valueOf(l *line) (value, bool) {
@@ -120,7 +120,7 @@ func (e *evaluation) input(l *line, moment uint64) value {
 	if e.failure = cmp.Or(e.failure, v.unknown); v.swayed {
 		e.swayedBy = append(e.swayedBy, l)
 	}
-	if v.detached && v.source != 0 {
+	if e.noteOrigin(v, v.stray || v.detached); v.detached && v.source != 0 {
 		e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(v.source)})
 	}
 	return v
@@ -213,6 +213,8 @@ func (e *evaluation) produce() bool {
 		}
 	case s.first.Intent != nil:
 		return e.rerun()
+	case s.first.Op == recantpb.Op_OP_RESOLVE:
+		e.failure = otherRollback
 	case !e.merge || !e.carryOver():
 		e.failure = obstaclef("no_intent", "%s was built on a wrong value, and has no intent", s)
 	}
@@ -222,7 +224,7 @@ func (e *evaluation) produce() bool {
 // put notes what the step leaves in one of the keys that it wrote the first time.
 func (e *evaluation) put(l *line, json []byte) {
 	was, before := l.actual(e.commit), e.good(l, e.commit-1, &e.delay)
-	v := value{json: json, source: before.source, computed: true, swayed: len(e.swayedBy) > 0}
+	v := value{json: json, source: before.source, by: e.step, swayed: len(e.swayedBy) > 0}
 	if !was.Tainted { // the trace has flagged none of its readers
 		if v.swayed = !bytes.Equal(json, was.Value); !v.swayed {
 			v = stored(was)
@@ -248,7 +250,7 @@ func (e *evaluation) carryOver() bool {
 		}
 	}
 	isObject := func(json []byte) bool { return len(json) > 0 && json[0] == '{' }
-	if !isObject(bad) || !isObject(good) || !isObject(after) || e.first.Overwrite || e.first.Op == recantpb.Op_OP_RESOLVE {
+	if !isObject(bad) || !isObject(good) || !isObject(after) || e.first.Overwrite {
 		return false
 	}
 	merged := wrong.Restore(after, good)

@@ -266,3 +266,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A backup's place could be set as the archive of the cluster that was restored from it](bugs/backups-place-becomes-the-archive.md).
 - [A replay carried another job's bad value where that job's rollback could not see it](bugs/replay-hides-other-jobs-value.md).
 - [A replayed scan can hide a second job's damage](bugs/replayed-scan-hides-other-job.md).
+- [A replay misses work with no intent that found no record](bugs/replay-misses-reader-of-absent-record.md).

@@ -14,7 +14,7 @@ A trace follows declared reads. A resolve declared the version that it replaced,
 | Refuse to replay beside another open rollback | The second job may be found only later. Not built |
 | Declare the good stored versions that the value comes from | Chosen: `replay/origins.go`. A set whose values flow only as they did the first time declares no more than before |
 
-The price is that a resolve declares 1,000 reads at most. A total that comes from more than 1,000 newly read versions is now left as `too_large`. The versions under a job's `overwrite` count as newly read.
+The price is that a resolve declares 1,000 reads at most. A total that comes from more than 1,000 newly read versions is now left as `too_large`. The versions under a job's `overwrite` count as newly read: after 1,050 overwritten premiums and a charge for each, the total of the accounts used to be settled, and now stays open.
 
 The second replay gave `no_intent` for the first one's resolves. It now gives `other_rollback`. One rollback of both jobs avoids all this.
 

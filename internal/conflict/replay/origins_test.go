@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -109,4 +110,27 @@ func TestAnotherJobsDeletionIsFlaggedInAScanThatOnlyTheReplayMade(t *testing.T) 
 		broken = fmt.Errorf("the count lacks a record that %s has brought back, and is not a conflict", second)
 	}
 	knownbug.Shows(t, "replayed-scan-hides-other-job", broken)
+}
+
+func TestAReaderWithNoIntentIsFoundWhenAReplayCreatesWhatItMissed(t *testing.T) {
+	t.Parallel()
+	b := open(t, 1)
+	b.overcharge("ann")
+	pay := unlessOvercharged(copying("premium/ann", "payout"))
+	b.run("pay", pay, "", 0)
+	b.run("", func(tx *client.Tx, _ []byte) error {
+		found, err := tx.GetMany([]string{"payout"})
+		if err != nil {
+			return err
+		}
+		return tx.Put("paid", fmt.Append(nil, found[0].Exists()))
+	}, "", 0)
+	report, err := b.Replay(b.ctx, b.undo("bad"), client.Functions{"pay": pay}, client.ReplayOptions{})
+	b.must(err)
+	var broken error
+	if b.want("paid", "false"); len(report.LeftOpen) == 0 {
+		b.want("payout", "10.10")
+		broken = errors.New("the payout exists, a record says that it does not, and nothing is open")
+	}
+	knownbug.Shows(t, "replay-misses-reader-of-absent-record", broken)
 }

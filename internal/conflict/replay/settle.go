@@ -16,7 +16,8 @@ import (
 )
 
 var (
-	tooMany = &obstacle{"too_large", "more of the records that are linked to it would change than one resolve can settle, which is " + footprint.UnitLimits()}
+	tooMany = &obstacle{"too_large", "it comes from over 1,000 versions that were not read the first time, " +
+		"or more of the records that are linked to it would change than one resolve can settle, which is " + footprint.UnitLimits()}
 	tooBusy = &obstacle{"changed", "it or a linked record kept changing; have its writers save with if_clean, and replay again"}
 )
 

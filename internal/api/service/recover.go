@@ -105,7 +105,7 @@ func (s *Service) driver(c Caller, order recovery.Order, voidsTokens bool) drive
 // planRecovery sends the caller on unless this node's disk goes on. Otherwise a policy that the plan gives up would have let the caller in.
 func (s *Service) planRecovery(ctx context.Context, driver drive.Driver, leaveOut []string) (drive.Draft, error) {
 	if layout := s.deps.Router.Layout(); driver.Order.Shift == recovery.Takeover && !layout.IsStandby(s.deps.Recoveries.Self()) {
-		return drive.Draft{}, cmp.Or[error](s.deps.Recoveries.Fenced(), recantpb.Invalidf("a takeover is asked of the standby, and %s is not in it; its nodes are at %v",
+		return drive.Draft{}, cmp.Or[error](s.deps.Recoveries.Fenced(), recantpb.Invalidf("%s is in the region that serves, so that needs no takeover. If it is being lost, ask the standby, whose nodes are at %v",
 			layout.Node(s.deps.Recoveries.Self()).Name, addressesOf(layout.Standby())))
 	}
 	draft, err := driver.Plan(ctx, leaveOut)

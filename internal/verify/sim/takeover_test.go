@@ -109,7 +109,10 @@ func TestASwitchEndsIfItsRegionIsLostOnceThePlanIsTaken(t *testing.T) {
 		r.loseRegionAmidSwitch("began a new epoch", 1)
 		r.machines, r.standby = r.standby, r.machines
 		r.await(func() error {
-			_, err := call(r.machines[0], api.Audit, &recantpb.AuditRequest{})
+			reply, err := call(r.machines[0], api.Audit, &recantpb.AuditRequest{})
+			if len(reply.GetGaps()) > 0 {
+				t.Errorf("the switch left the gaps %v", reply.Gaps)
+			}
 			return err
 		})
 		r.bringBackAsStandby()

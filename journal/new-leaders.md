@@ -15,7 +15,7 @@ Each column is 5 s of one run, and answers were not checked. In the second, othe
 | Audits, the export, heads and the rest | 0.21 | 0.46 | 0.16 | 0.28 |
 | **All** | **1.85** | **2.06** | **1.49** | **1.79** |
 
-**Our guess was mostly wrong.** A value with no kit took little more than one with. Young data's revisions are few enough to be in the page cache, which leaves the copy.
+**So we thought that kits hardly mattered,** until the run [at full size](#at-full-size). In the small copy, revisions are few enough to be in the page cache, which leaves one read for the copy.
 The staff's reads do not fall with the rate, so at 47,700 carried of 120,000 they alone explain about 0.55 of the 1.4 more. What a new leader did badly was the rest:
 
 - It built kits for all its new groups' keys at once, a read for each, when it had most to do. That spares one read later at best, and nothing if the group goes back to its leader.
@@ -35,6 +35,17 @@ The staff's reads do not fall with the rate, so at 47,700 carried of 120,000 the
 
 A wave now takes each step through history for all of a node's groups at once, and then asks for all copies, named or not, in one system call.
 So **a new leader still starts with no kits** on young data. With 15 versions a record and revisions that outgrow the page cache, a value takes it 3.4 reads until it is edited.
+
+## At full size
+
+`large` had 3.7 million records aged four times, on six cores and one disk, in [the runs that took turns](passing-values.md#at-full-size). These are the 10 s after one node of three was killed, with 36,000 offered.
+
+| | `5b7ec57c` | With all of these changes |
+| --- | --- | --- |
+| Changes a second | 14,000; 12,400; 13,600 | 22,400; 17,300; 23,500 |
+| Reads for a change | 3.6; 3.9; 3.1 | 2.05; 2.3; 2.0 |
+| µs | 272; 303; 281 | 170; 221; 161 |
+| KB written | 4.1; 4.3; 3.0 | 2.8; 3.0; 2.8 |
 
 ## When a sweep runs
 

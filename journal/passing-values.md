@@ -14,6 +14,23 @@ In [a small copy](new-leaders.md#what-it-really-read), the disk made 65,000 to 7
 
 Jobs had rewritten about half of those records, whose kits are then neighbours. At full size fewer are, and sweeps write more.
 
+## At full size
+
+3.7 million records were aged four times, once, and each run began from that cluster with empty caches. A node had two cores and 1,331 MiB, on a machine that ran nothing else. The builds took turns, three times each, with 36,000 offered.
+These are seconds 10 to 40. The drill skipped its load, so **answers were not checked,** and no run lasted two minutes.
+
+| | `5b7ec57c` | With this page, [new leaders](new-leaders.md) and [room for reads](room-for-reads.md) |
+| --- | --- | --- |
+| Changes a second, with what the cold start had left | 37,000; 34,900; 33,200 | 37,500; 37,400; 37,200 |
+| Dropped in seconds 15 to 35 | 0; 39,000; 35,500 | None |
+| Reads for a change | 1.89; 1.94; 1.94 | 1.72; 1.73; 1.70 |
+| µs | 140; 144; 152 | 136; 137; 135 |
+| Saves' p99 in the worst 10 s, ms | 20; 21; 23 | 20; 22; 20 |
+| First pages' p99, ms | 89; 100; 101 | 77; 93; 88 |
+| **The export,** rows a second over the whole run, where the gate asks about 3,200 | 2,700; 2,500; 2,500 | 3,000; 2,600; 2,700 |
+
+So 36,000 is now carried, with the disk at 85 to 90% of its 70,000 reads and the cores at 85%. The export's gate is not shown: the whole run includes the cold start and a killed node.
+
 ## What each change gained
 
 The counts are by caller, from one run of each build.

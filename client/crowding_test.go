@@ -26,3 +26,20 @@ func TestANodeThatStoodStillForAMomentIsNotCrowded(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdedNodeIsSentJobsPartsOnceEnoughHaveGathered(t *testing.T) {
+	for _, c := range []struct {
+		lane  lane
+		parts int
+		held  bool
+	}{{bulk, 1, true}, {bulk, 2, false}, {interactive, 2, true}} {
+		s := &stream{channel: &channel{lane: c.lane}, crowding: crowding{lasting: true}}
+		s.gets.inFlight = 1
+		for range c.parts {
+			s.gets.parts = append(s.gets.parts, &part{index: make([]int, 55)})
+		}
+		if held := s.full(&s.gets); held != c.held {
+			t.Errorf("%d parts in lane %d are held: %v", c.parts, c.lane, held)
+		}
+	}
+}

@@ -62,6 +62,11 @@ With 400 audits and 5 large pages a second, first pages had a median of 16 ms an
 
 At 9,000 visits offered, with no variant, the key took 25 saves a second, saves' p99 was about 20 s, and the bad job and its damage took 35 s. The rate that was carried was not kept. A run with a door of 8 did not end in 70 s.
 
+## A door that cannot starve
+
+[A second form](hot-keys-trickle.patch) holds only replies, and only on a busy node. It lets more through whenever its line would take over 1 ms, and background turns wait for it.
+Its tests pass, but **it has not been timed on quiet cores, so it is not in the product.** On cores that were shared with far more work, one run each at 2,500 visits carried 1,463 with it and 1,693 without. Time it first.
+
 ## The CPU
 
 A profile at 2,500 visits, on shared cores, is still flat.

@@ -88,7 +88,7 @@ func (l *longForm) options(seed uint64, slot int) suite.Options {
 		Nodes: shape[0], Replicas: shape[1], Seed: seed, Mix: l.mix, Faults: faults, Only: l.only,
 		Privileged: l.privileged, SmallDisks: l.privileged && seed%3 == 0 && !moving && !l.restore, Moving: moving,
 		SmallCaches: seed%2 == 1, SmallSegments: seed%5 < 2, DirectReads: seed%4 == 3, Restore: l.restore, Direct: l.direct, Archive: l.archive,
-		SplitInto: l.splitInto, Gap: l.gap, Region: l.region,
+		SmallNodes: suite.NeedsSmallNodes(l.only), SplitInto: l.splitInto, Gap: l.gap, Region: l.region,
 	}
 }
 

@@ -311,6 +311,8 @@ const (
 	Failover WindowKind = "failover"
 	// Minority: throughout, Nodes reach no majority of any shard.
 	Minority WindowKind = "minority"
+	// Crowd: some node has, or has just had, more single calls than it can serve.
+	Crowd WindowKind = "crowd"
 	// NoTrueTime: the nodes that can be heard have no majority of right clocks.
 	NoTrueTime WindowKind = "no true time"
 )

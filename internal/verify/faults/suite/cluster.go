@@ -66,7 +66,7 @@ func newRig(ctx context.Context, o Options, options local.Options) (r *rig, err 
 	if o.Archive || o.SmallSegments || o.Direct {
 		options.NodeArgs = append(options.NodeArgs, fmt.Sprint("--store-segment=", archiveSegmentBytes))
 	}
-	if o.Mix.Flood > 0 { // with all of a large machine's cores, no batch would wait
+	if o.Mix.Flood > 0 || o.SmallNodes { // with all of a large machine's cores, no batch would wait
 		options.NodeArgs = append(options.NodeArgs, "--cores=1")
 	}
 	if r.Cluster, err = local.Up(ctx, options); err != nil {

@@ -67,6 +67,8 @@ func allFaults() []fault {
 		{"rolling restart", processFamily, nil, (*episode).restartInTurn, fixed},
 		{"pause", processFamily, failover, (*episode).pause, nil},
 		{"slow node", processFamily, failover, (*episode).stutter, nil},
+		{"weak node", processFamily, nil, (*episode).weaken, smallNodes},
+		{"crowd", processFamily, nil, (*episode).crowd, smallNodes},
 
 		{"isolation", networkFamily, cutOff, cutting(bothWays), nil},
 		{"one-way cut, outward", networkFamily, cutOff, cutting(between), nil},

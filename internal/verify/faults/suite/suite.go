@@ -7,6 +7,7 @@ package suite
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,8 @@ type Options struct {
 	SmallDisks bool
 	// SmallCaches leaves the nodes so little memory that most heads and values come from their files.
 	SmallCaches bool
+	// SmallNodes budget for one core and lead several groups each, so that a crowd can overload one, and a weak one can be relieved.
+	SmallNodes bool
 	// DirectReads has the nodes read as they do once their stores have outgrown the memory.
 	DirectReads bool
 	// SmallSegments has a round seal hundreds of segments, so that a new replica has history to fetch after it votes.
@@ -152,7 +155,11 @@ func Run(ctx context.Context, o Options) (result *Result, err error) {
 	if r.faults, err = o.usableFaults(); err != nil {
 		return nil, err
 	}
-	r.rig, err = newRig(ctx, o, local.Options{Dir: o.Dir, Groups: min(o.SplitInto, 1)})
+	groups := min(o.SplitInto, 1)
+	if o.SmallNodes {
+		groups = cmp.Or(groups, smallNodeGroups)
+	}
+	r.rig, err = newRig(ctx, o, local.Options{Dir: o.Dir, Groups: groups})
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err != nil {
 		return nil, err

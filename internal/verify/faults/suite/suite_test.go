@@ -83,6 +83,14 @@ func TestShortFormWithTransactions(t *testing.T) {
 	requireCases(t, result, "atomic-transactions", "checks-hold", "isolated-transactions", "whole-units", "settled-together", "exact-lookups", "honest-repairs", "guards-hold", "replays-agree")
 }
 
+func TestShortFormWithAWeakNodeAndACrowd(t *testing.T) {
+	slow.Test(t)
+	result := playMix(t, shortMix(), suite.Options{SmallNodes: true, Script: []string{"kill", "weak node", "crowd"}})
+	if result.Faults["weak node"] == 0 || result.Faults["crowd"] == 0 {
+		t.Skipf("no promise was broken, but of the faults only %v took effect: they need about four free cores", result.Faults)
+	}
+}
+
 func TestShortFormAcrossAGap(t *testing.T) {
 	slow.Test(t)
 	result := playMix(t, shortMix().WithTransactions(), suite.Options{Gap: true, Script: []string{"kill"}})

@@ -109,7 +109,7 @@ func readOnAndOn(ctx context.Context, base, token string, refused *atomic.Bool) 
 			return err
 		}
 		body, err := io.ReadAll(resp.Body)
-		if err != nil {
+		if err = errors.Join(err, resp.Body.Close()); err != nil {
 			return err
 		}
 		if bytes.Contains(body, []byte("more single calls than its cores can serve")) {

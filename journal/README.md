@@ -128,7 +128,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [api](api.md) | gRPC buffers, streams, and decoding untrusted requests |
 | [sign-in](sign-in.md) | Revocation, signing keys, certificates and fair shares |
 | [memory-limits](memory-limits.md) | Reserving memory before a read uses it |
-| [slower-in-memory](slower-in-memory.md) | A loss of speed on three nodes, whose cause is not yet known |
+| [slower-in-memory](slower-in-memory.md) | Why saves were slow in bad weather, and what cured most of it |
 | [operators-certificate](operators-certificate.md) | Which callers get the operator's own certificate |
 | [provider-tokens](provider-tokens.md) | Which of a provider's tokens and keys count |
 | [client](client.md) | Sharing requests, keeping order and noticing silence |

@@ -57,6 +57,8 @@ The six nodes that stayed were then 81 to 92% busy. The second run also dropped 
 
 ## What is next
 
+Jobs now have twice their reserve under strain. [That page](slower-in-memory.md#each-change) has the figures, and a later form of the smaller patch.
+
 1. **Give jobs their share without the undo's.** Leave the classes of a running undo out of the patch's count, so that only copies and watching yield, and leave exports their turns. Or favour jobs only while the undo is ahead of its pace.
 2. **Find the bad second of a return, and of a split.** It is not the marks. A return's comes in its first seconds, while the node catches up.
 3. Time each change by itself, and even leaders at 72 groups.

@@ -87,7 +87,7 @@ func TestShortFormWithAWeakNodeAndACrowd(t *testing.T) {
 	slow.Test(t)
 	result := playMix(t, shortMix(), suite.Options{SmallNodes: true, Script: []string{"kill", "weak node", "crowd"}})
 	if result.Faults["weak node"] == 0 || result.Faults["crowd"] == 0 {
-		t.Skipf("no promise was broken, but of the faults only %v took effect: they need about four free cores", result.Faults)
+		t.Errorf("no promise was broken, but of the faults only %v took effect: they need about four free cores", result.Faults)
 	}
 }
 

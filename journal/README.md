@@ -74,6 +74,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [new-leaders](new-leaders.md) | What a leader with no kits reads, six ways to spare it that, and when a sweep runs |
 | [passing-values](passing-values.md) | Which reads of the disk were repeats, and jobs' values that stay out of the cache |
 | [room-for-reads](room-for-reads.md) | The idle core: second rounds, and a queue for memory that served one job at a time |
+| [nine-machines-again](nine-machines-again.md) | Cold data on nine machines against 0.4.0, whole and with a zone cut off |
 | [beats-under-strain](beats-under-strain.md) | What beats cost among nine machines, and longer ones while jobs are far behind |
 | [compressed-fragments](compressed-fragments.md) | Compressing a job's small parts in the log |
 | [packed-reads](packed-reads.md) | Sending cold values as they are stored |

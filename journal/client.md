@@ -65,7 +65,7 @@ after SIGKILL, 935 ms after SIGSTOP and 19 ms after SIGTERM (one run each).
   writes in flight. It then leaves with up to 31 others when one of those returns, or after 2 ms at most.
   A node whose replies have for 100 ms taken 10 ms longer than its quickest of their kind is crowded. It gets one shared read and one shared write at a time,
   and calls wait as long as that excess, up to 50 ms.
-  In a large cluster, a node's part of a job's batch is small. Parts of up to 64 items share requests in the same way, up to 256 items
+  In a large cluster, a node's part of a job's batch is small. Parts of up to 64 items share requests in the same way, though [not held once they pass 64 together](nine-machines-again.md#switches), up to 256 items
   and 20 ms, and are marked so that they still give way to people.
 - **To a few nodes.** Audits and other calls that any node can answer take turns among eight nodes, which each client picks at random.
 - **Round failures.** A connection that owes a reply and is quiet for 50 ms is probed. It is given up as soon as one of the node's peers says that the node is silent, or if

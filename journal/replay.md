@@ -50,6 +50,14 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 | A clerk's p99 for reads, ms; about 4 with no replay | 43; 56; 40; 44; 41 | 34; 35; 56 |
 | For saves; 11 to 22 with no replay | 66; 131; 63; 65; 56 | 54; 62; 318 |
 
+On a quiet machine, three runs of each gave:
+
+| Each run | Go | Python |
+| --- | --- | --- |
+| Conflicts settled a second | 12,632; 13,600; 13,927 | 9,119; 9,542; 11,623 |
+| A clerk's p99 for reads, ms; under 1 with no replay | 32; 28; 31 | 31; 24; 22 |
+| For saves; about 2 with no replay | 41; 43; 42 | 41; 38; 36 |
+
 The goal is 20,000, and the gates are 25 ms. In the profile, reading each key's spans (`trace.HistoryOf`, which lists the packs again for every key) takes 10% of the whole benchmark, and the transactions 11%. Loading, calling and writing follow each other, and do not overlap.
 
 **What lost:** 256 members under way in place of 2,048, turns while answers are taken in, and 1,000 members a lookup. It settled 5,745 and 2,712 a second, and reads stayed at 40 and 39 ms. [The patch](replay-short-bursts.patch).

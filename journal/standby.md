@@ -64,7 +64,16 @@ All six nodes ran on one 32-core virtual machine that was overloaded with other 
 | Two switches | 3.4 s, and 7.0 s amid splits. Calls waited for about 2.1 s. Some mirrors that lagged then took short copies |
 | Bytes between the regions | 201 MB, for 502 MB of log |
 
-The cost to the serving region is not yet measured: on that machine, runs of one build differed by more than the 10% that is allowed.
+The cost to the serving region was measured on a quiet machine, with `standard --peak` on six cores and the standby on six more. Runs took turns, and every answer was checked.
+
+| | No standby | With one |
+| --- | --- | --- |
+| Thousands of changes a second | 122.4; 131.9; 131.4 | 108.9; 122.5; 127.2 |
+| The serving nodes' µs for a change | 45.4; 42.2; 42.2 | 50.3; 44.7; 43.2 |
+| Saves' p99, ms | 33; 22; 26 | **234; 74; 39** |
+| Reads' p99, ms | 11.8; 10.1; 9.9 | 12.8; 10.3; 10.6 |
+
+The rate fell by 11, 7 and 3%, against the 10 that is allowed. **Saves miss the 2 ms by far.** Both regions synced to one disk, and reads hardly moved, so that disk is the first suspect. It has not been run on two.
 
 An outage of an hour was not run. The simulation has one of 100 s, with the log kept and without.
 

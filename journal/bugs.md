@@ -268,3 +268,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A replayed scan can hide a second job's damage](bugs/replayed-scan-hides-other-job.md).
 - [A replay misses work with no intent that found no record](bugs/replay-misses-reader-of-absent-record.md).
 - [Two short fault rounds passed their time limits on a busy disk](bugs/slow-syncs-pass-the-suites-limits.md).
+- [Many rollbacks' small saves waited for each other](bugs/small-saves-wait-for-each-other.md).

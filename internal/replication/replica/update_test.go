@@ -29,7 +29,7 @@ func TestOnlyAFewDerivedUpdatesAreAheadOfAPersonsInTheLog(t *testing.T) {
 		update := func(priority Priority) {
 			updates.Go(func() {
 				_ = r.Update(ctx, priority, func(w *store.Writer) error { // the last ones are given up
-					w.SetRow(store.Rollbacks, fmt.Sprint(judged.Add(1)), []byte("1"))
+					w.SetRow(store.Rollbacks, fmt.Sprint(judged.Add(1)), make([]byte, smallDerivedBytes))
 					return nil
 				})
 			})

@@ -269,3 +269,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A replay misses work with no intent that found no record](bugs/replay-misses-reader-of-absent-record.md).
 - [Two short fault rounds passed their time limits on a busy disk](bugs/slow-syncs-pass-the-suites-limits.md).
 - [Many rollbacks' small saves waited for each other](bugs/small-saves-wait-for-each-other.md).
+- [A lock in `fanout.ReadThrough` stopped simulated time](bugs/read-through-stops-simulated-time.md).

@@ -42,7 +42,7 @@ type partial interface{ GetNext() string }
 
 // ReadThrough takes each group through all its keys, at its own pace. take gets one reply at a time.
 func ReadThrough[Resp partial](ctx context.Context, groups []cluster.GroupID, fetch func(ctx context.Context, g cluster.GroupID, from string) (Resp, error), take func(Resp) error) error {
-	var taking sync.Mutex
+	taking := make(chan struct{}, 1) // not a mutex, as take may wait
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, g := range groups {
 		calls.Go(func() error {
@@ -51,9 +51,9 @@ func ReadThrough[Resp partial](ctx context.Context, groups []cluster.GroupID, fe
 				if err != nil {
 					return err
 				}
-				taking.Lock()
+				taking <- struct{}{}
 				err = take(resp)
-				taking.Unlock()
+				<-taking
 				if from = resp.GetNext(); from == "" || err != nil {
 					return err
 				}

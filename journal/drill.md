@@ -164,3 +164,19 @@ that was meant to last 8. At two minutes the drill would have stopped with no re
 A thousand Go clients would open 3,000 connections to three nodes, so there are only as many as make up the connections asked for.
 
 A kill in the middle of `desk`'s undo is hard to land at a test's size: 300 targets are undone in about 0.1 s, and it took all seven tries. The test kills a node during the bad job instead.
+
+## The quotas in full
+
+Each of the three shares of the damage is a quota. The mix picks keys freely until a quota is used up. From then on, a job skips a bad record
+that nobody has rewritten, and a person or a declared read that would add to the share picks again. The number and size of reads and
+writes do not change. Records that are already conflicts go on being edited, and reads that are not declared go anywhere. A record is also passed over
+while the write that taints it is on its way, so that the shares come out alike on a slow cluster; a job drops the few such edits that it had already picked.
+The undo starts once all three quotas are used, by edits that are saved. They then grow by a tenth over the run's duration, so edits keep racing it. The report gives the shares reached.
+
+Where under 30% of the records are bad, chance alone would take many minutes to use the quotas. So while a quota has room, enough of the mix's
+picks go to bad records to make up that 30%.
+
+With a `--spread` above 0.1, the mix's own declared reads would be too few. So until that share is reached, each edit of a clean record is built on
+one bad or derived record, in place of its usual reads. At any spread, the last few derived records are built on other derived ones, if chance has made no such chains.
+
+The price is that, once the quotas are used, the mix's writes leave about 78% of the bad records alone: 23% of all records in `standard`.

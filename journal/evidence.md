@@ -46,3 +46,14 @@ export, and lose it in a failover. Instead the SHA-256 state travels in the sign
   the forged segments.
 - While a cluster grew under load, one `verify` in nine called two replicas unchecked. They had moved away during the call. It now reads a group's members again
   when it has finished with them, and 17 of 17 passed in a like run. `TestVerifyChecksEveryReplicaWhileOneMoves` holds that.
+
+## An early measurement
+
+The history is what `recant drill --duration 40s --groups 12` leaves: 260,053 changes on three nodes. All ran on one 32-core virtual machine that was
+overloaded with other work, and each time is from one run.
+
+| Command | Time |
+| --- | --- |
+| `checkpoint create`, which gave 94 KB | 1.2 s |
+| `verify`, on 36 replicas | 1.1 s |
+| `export create` of 10,000 rows | 0.8 s |

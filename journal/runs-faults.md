@@ -123,3 +123,10 @@ No run of the fault suite gave a wrong answer.
 In the last two, writes resumed within a second in the timed failovers. On machines as small as the last, expect background work beside any load to run near its reserves.
 
 At `1502c17`, 352 seeds of all five kinds, from 11500001, had no violation. At `11fec44`, `scripts/planted.sh` caught all eleven bugs.
+
+## What the suite has caught
+
+[The journal](#) has each long run, with its command, seed and violations. On 2-core machines, expect background work beside any load to run near its reserves.
+
+- Rounds with `--transactions` and up to 14 kills caught eight of ten bugs in `scripts/planted` that concern transactions, lookups and repairs. They missed `repair-adds-conflicts` and `repair-forgets-reads`, which need a repair that takes in a second record. Those have a scenario in the simulation, and a run of the workload with no faults in which every repair does so.
+- Power losses caught a build that never synced its log, but **not** one that syncs just after it acknowledges. Only the simulation shows that the sync comes first.

@@ -23,6 +23,8 @@ contents:
   - {src: docs/images, dst: /usr/share/doc/recant/docs/images, type: tree}
   - {src: journal, dst: /usr/share/doc/recant/journal, type: tree}
   - {src: internal/audit/README.md, dst: /usr/share/doc/recant/internal/audit/README.md}
+  - {src: internal/replication/README.md, dst: /usr/share/doc/recant/internal/replication/README.md}
+  - {src: internal/sched/README.md, dst: /usr/share/doc/recant/internal/sched/README.md}
   - {src: internal/rollback/README.md, dst: /usr/share/doc/recant/internal/rollback/README.md}
   - {src: internal/tools/drill/check/README.md, dst: /usr/share/doc/recant/internal/tools/drill/check/README.md}
   - {src: examples/policies/policies.go, dst: /usr/share/doc/recant/examples/policies/policies.go}

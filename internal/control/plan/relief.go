@@ -20,7 +20,7 @@ const longestChain = 3
 const leastGain = 0.02
 
 // relieveLeaders keeps the handovers few. It starts from what the elections gave, makes only steps that lower the
-// busiest node, waits while more nodes may be going, and undoes its steps only when a node that was away leads again.
+// busiest node, waits while more nodes may be going, and undoes only the steps that were made for a node that leads again.
 func (p *planner) relieveLeaders() {
 	if !p.Has(format.Relief) {
 		return
@@ -30,19 +30,23 @@ func (p *planner) relieveLeaders() {
 	if p.facts.Speeds != nil {
 		r.speeds = p.facts.Speeds
 	}
-	if len(away)+len(p.Relief.For)+len(r.speeds) == 0 {
+	missed := slices.DeleteFunc(slices.Clone(p.Relief.For), p.needsNoRelief)
+	r.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(away, missed))))
+	if len(r.absent)+len(r.speeds) == 0 {
 		p.Relief = cluster.Relief{}
 		return
 	}
-	missed := slices.DeleteFunc(slices.Clone(p.Relief.For), p.needsNoRelief)
-	r.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(away, missed))))
-	if len(missed) == len(p.Relief.For) {
-		maps.Copy(r.leaders, p.Relief.Leaders)
-		maps.DeleteFunc(r.leaders, func(g cluster.GroupID, id cluster.NodeID) bool { return !r.mayPass(g) || !r.mayTake(g, id) })
+	maps.Copy(r.leaders, p.Relief.Leaders)
+	maps.DeleteFunc(r.leaders, func(g cluster.GroupID, id cluster.NodeID) bool { return !r.mayPass(g) || !r.mayTake(g, id) })
+	r.tally()
+	for _, id := range cluster.Without(p.Relief.For, missed...) {
+		for _, neighbour := range p.neighbours(id) {
+			r.giveBack(neighbour)
+		}
 	}
 	going := slices.ContainsFunc(p.usable, func(id cluster.NodeID) bool { return p.facts.Nodes[id-1].Late && !p.facts.Nodes[id-1].Away })
 	if (len(away) > 0 || len(missed) == 0) && !going {
-		for r.tally(); r.lowerBusiest(); {
+		for r.lowerBusiest() {
 			continue
 		}
 	}
@@ -74,6 +78,19 @@ func (p *planner) needsNoRelief(id cluster.NodeID) bool {
 	return p.willing(id) && 2*led >= own
 }
 
+// neighbours returns the nodes that can have inherited one's groups, some of them more than once.
+func (p *planner) neighbours(id cluster.NodeID) (nodes []cluster.NodeID) {
+	if !p.Node(id).Usable() { // the layout no longer says which those were
+		return p.usable
+	}
+	for _, g := range p.tallies[id].groups {
+		if wanted := p.Wanted(g); g != cluster.ControlGroup && wanted[0] == id {
+			nodes = append(nodes, wanted[1:]...)
+		}
+	}
+	return nodes
+}
+
 // relief is a draft of a cluster.Relief.
 type relief struct {
 	*planner
@@ -90,6 +107,10 @@ type relief struct {
 // burden is how busy a node would be with more weight to lead.
 func (r *relief) burden(id cluster.NodeID, more int) float64 {
 	return r.burdenAt(r.speeds.Of(id), r.load[id]+more)
+}
+
+func (r *relief) usualBurden(id cluster.NodeID) float64 {
+	return r.burdenAt(cluster.UsualSpeed, r.tallies[id].led)
 }
 
 func (r *relief) burdenAt(speed, load int) float64 {
@@ -142,7 +163,7 @@ type handover struct {
 // cannot be relieved it changes nothing, since the pace would be the same.
 func (r *relief) lowerBusiest() bool {
 	burdened := slices.DeleteFunc(slices.Clone(r.usable), func(id cluster.NodeID) bool {
-		return r.load[id] == 0 || r.burden(id, 0) <= r.burdenAt(cluster.UsualSpeed, r.tallies[id].led)
+		return r.load[id] == 0 || r.burden(id, 0) <= r.usualBurden(id)
 	})
 	if len(burdened) == 0 {
 		return false
@@ -163,6 +184,18 @@ func (r *relief) lowerBusiest() bool {
 		}
 	}
 	return true
+}
+
+// giveBack undoes the chains that begin at a node, for as far as each node has room for its own group again.
+// All other handovers stand: they are for nodes that are still away or slow, and a new plan would choose others.
+func (r *relief) giveBack(to cluster.NodeID) {
+	for _, g := range r.tallies[to].groups {
+		from, passed := r.leaders[g]
+		if passed && r.Wanted(g)[0] == to && r.mayTake(g, to) && r.burden(to, r.weight(g)) <= max(r.usualBurden(to), r.burden(from, 0)) {
+			r.pass(handover{g, from, to})
+			r.giveBack(from)
+		}
+	}
 }
 
 func (r *relief) pass(h handover) {

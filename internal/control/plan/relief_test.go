@@ -49,6 +49,11 @@ func (o *outage) bringBack(nodes ...cluster.NodeID) {
 	}
 }
 
+func (o *outage) standAside(id cluster.NodeID) {
+	o.lose(inOrder, id)
+	o.facts.Nodes[id-1], o.unready[id] = NodeFacts{Up: true, Aside: true}, true
+}
+
 // settle returns the number of handovers. It plans twice before each round of them, as pulses lag.
 func (o *outage) settle() (handovers int) {
 	o.t.Helper()
@@ -202,4 +207,57 @@ func TestTheGroupsOfANodeThatStandsAsideAreSpreadLikeALostOnes(t *testing.T) {
 	o.bringBack(5)
 	clear(o.unready)
 	o.expect("the return", o.settle(), 26, 8)
+}
+
+// Every seventh node is slow, so some twenty groups all round the cluster have other leaders than their own.
+func TestANodesReturnMovesOnlyTheLeadersAroundIt(t *testing.T) {
+	const returning, other = 4, 39
+	for name, meanwhile := range map[string]func(o *outage){
+		"nothing else happens":         func(*outage) {},
+		"another has missed a pulse":   func(o *outage) { o.facts.Nodes[other-1].Late = true },
+		"another is yet to lead again": func(o *outage) { o.standAside(other); o.settle(); o.bringBack(other) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutage(t, 72, 3, 144)
+			o.facts.Speeds = cluster.Speeds{}
+			for id := cluster.NodeID(7); id <= 72; id += 7 {
+				o.facts.Speeds[id] = 40
+			}
+			if passed := o.settle(); passed < 20 {
+				t.Fatalf("the slow nodes passed on only %d groups", passed)
+			}
+			o.standAside(returning)
+			away := o.settle()
+			meanwhile(o)
+			o.bringBack(returning)
+			delete(o.unready, returning)
+			back := o.settle()
+			o.bringBack(other)
+			delete(o.unready, other)
+			after := o.settle()
+			if t.Logf("%d handovers as it stood aside, %d at its return, and %d later", away, back, after); max(away, back, after) > 4 {
+				t.Error("want at most 4 each time")
+			}
+		})
+	}
+}
+
+func TestANodesChainsAreUndoneWhileAnotherStaysAway(t *testing.T) {
+	o, alone := newOutage(t, 24, 3, 192), newOutage(t, 24, 3, 192)
+	for _, c := range []*outage{o, alone} {
+		c.lose(inOrder, 17)
+		c.settle()
+	}
+	o.lose(inOrder, 5)
+	if o.settle() == 0 {
+		t.Fatal("nothing was passed on")
+	}
+	o.bringBack(5)
+	o.settle()
+	for g, id := range o.facts.Leaders {
+		if own := o.Wanted(g)[0]; own < 9 && id != own {
+			t.Errorf("group %d is still led by %d, not %d", g, id, own)
+		}
+	}
+	o.expect("the return", 0, 0, alone.busiest())
 }

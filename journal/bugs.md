@@ -270,3 +270,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Two short fault rounds passed their time limits on a busy disk](bugs/slow-syncs-pass-the-suites-limits.md).
 - [Many rollbacks' small saves waited for each other](bugs/small-saves-wait-for-each-other.md).
 - [A lock in `fanout.ReadThrough` stopped simulated time](bugs/read-through-stops-simulated-time.md).
+- [One node's return moved leaders all round the cluster](bugs/one-return-moves-leaders-everywhere.md).

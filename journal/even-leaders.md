@@ -21,7 +21,7 @@ A job's batch waits for its slowest node, so the busiest sets the pace. The loss
 - It starts from the leaders that were elected. If those are even, the layout does not change.
 - A step takes one group from each of the busiest nodes, along a shortest chain of at most three handovers. If one of them cannot be relieved, the step is dropped.
 - It waits while any other node has missed a pulse, so a zone counts as one loss.
-- A node that returns may ask for its own groups at once. The chains are undone only once it leads half of them, so its neighbours are not burdened while it catches up.
+- A node that returns may ask for its own groups at once. The chains are undone only once it leads half of them, so its neighbours are not burdened while it catches up. [Other chains stand](bugs/one-return-moves-leaders-everywhere.md).
 
 A wrong guess: that the layout could forget a returning node once no group had another leader. It then counted as leading its groups, and the next plan differed. A test on random clusters found that.
 

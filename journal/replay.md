@@ -25,7 +25,7 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 
 - **A read of a key that never existed left no trace,** so its reader could not be found. Work with an intent now declares it as version 1.
 - **A later batch must find an earlier stray,** as it may need that key's value from before the resolve. The resolve declares version 1 of the keys that lead to it, and loading it loads those. A dry run keeps the same links in memory.
-- A resolve declares what the rerun newly read, so other rollbacks and later strays find it. A new scan is declared as of moment 1, which taints nothing.
+- A resolve declares what the rerun newly read, so other rollbacks and later strays find it. Its own rollback's trace [passes over those reads](bugs/replayed-scan-hides-other-job.md).
 
 ## Limits
 
@@ -33,7 +33,7 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 - A lookup depends on every damaged key under its prefix, as any of them may belong in it. With over about 150,000 of those it is `too_large`.
 - A scan is given whole, even to a function that stops at its first row.
 - A total that every payment adds to joins them all in one set.
-- Declaring a tainted version would taint the resolve. So a set declares [the good versions that its values come from](bugs/replay-hides-other-jobs-value.md), and is `too_large` past 1,000.
+- A set declares [what its values come from](bugs/replay-hides-other-jobs-value.md), and is `too_large` past 1,000 reads. Versions that were current together count as one. Scans of different moments, and keys that never existed, do not.
 
 ## Tests
 

@@ -10,14 +10,14 @@ A trace follows declared reads. A resolve declared the version that it replaced,
 
 | Option | Result |
 | --- | --- |
-| Declare the versions that were really read | They are tainted, so the resolve would settle nothing. An exception needs a new rule in the trace. Not built |
+| Declare the versions that were really read | They are tainted, so the resolve would settle nothing. An exception needs a new rule in the trace. [Built later](replayed-scan-hides-other-job.md) |
 | Refuse to replay beside another open rollback | The second job may be found only later. Not built |
 | Declare the good stored versions that the value comes from | Chosen: `replay/origins.go`. A set whose values flow only as they did the first time declares no more than before |
 
-The price is that a resolve declares 1,000 reads at most. A total that comes from more than 1,000 newly read versions is now left as `too_large`. The versions under a job's `overwrite` count as newly read: after 1,050 overwritten premiums and a charge for each, the total of the accounts used to be settled, and now stays open.
+The price was that a resolve declares 1,000 reads at most. After 1,050 overwritten premiums and a charge for each, the total of the accounts stayed open as `too_large`.
 
 The second replay gave `no_intent` for the first one's resolves. It now gives `other_rollback`. One rollback of both jobs avoids all this.
 
-[Scans still leave a hole](replayed-scan-hides-other-job.md).
+Scans still left a hole. [Its fix](replayed-scan-hides-other-job.md) also lifted that limit.
 
 Test: `replay.TestAnotherJobsValueIsFlaggedWhereverAReplayCarriesIt`.

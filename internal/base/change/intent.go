@@ -5,6 +5,9 @@ import "github.com/harbor-mutual/recant/recantpb"
 // Intent names a function of the application's, and holds its arguments as compact JSON. The zero Intent is none.
 type Intent struct{ Name, Args string }
 
+// ByReplay names the intent of a replay's resolves. No caller can give it.
+const ByReplay = recantpb.SystemPrefix + "replay"
+
 // IntentOf is the inverse of Proto.
 func IntentOf(i *recantpb.Intent) Intent {
 	if i == nil {

@@ -153,7 +153,7 @@ func (l *lineReader) describe(e *pb.Entry, c *change.Change, h *trace.History) {
 	for _, scan := range c.Scans {
 		e.Scans = append(e.Scans, scan.Proto())
 	}
-	if c.Intent.Name != resolveIntent.Name {
+	if c.Intent.Name != change.ByReplay {
 		e.Intent = c.Intent.Proto()
 	} else if e.Own {
 		e.Run = c.Run

@@ -21,9 +21,6 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// resolveIntent marks a replay's resolves. No caller can give it.
-var resolveIntent = change.Intent{Name: recantpb.SystemPrefix + "replay"}
-
 // settlementKind is the txn.Kind of the transactions that settle sets.
 type settlementKind struct{ conflicts *index.Index }
 
@@ -104,7 +101,7 @@ func (j *judge) Append(header []byte, m *txn.Member, join func(*change.Change)) 
 	}
 	h := j.header
 	c := &change.Change{
-		Key: strings.Clone(m.Key), Op: change.Resolve, Reads: change.AppendRefs(nil, r.Reads), Intent: resolveIntent,
+		Key: strings.Clone(m.Key), Op: change.Resolve, Reads: change.AppendRefs(nil, r.Reads), Intent: change.Intent{Name: change.ByReplay},
 		Rollback: h.Rollback, Run: h.Run, Actor: h.Author.GetActor(), Via: h.Author.GetVia(), Reason: h.Reason,
 	}
 	for _, scan := range r.Scans {

@@ -95,17 +95,14 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 	if e.delay.load, e.failure = e.delay.load || !r.loaded, cmp.Or(e.failure, r.obstacle); !r.loaded || r.obstacle != nil {
 		return nil
 	}
-	isNew := func(key string) bool {
-		return !slices.ContainsFunc(e.first.Scans, func(declared *recantpb.ScanRange) bool { return change.ScanOf(declared).Place(key) == 0 })
-	}
-	if !slices.ContainsFunc(e.first.Scans, func(declared *recantpb.ScanRange) bool { return declared.Prefix == r.scan.Prefix }) {
-		e.step.ranges = append(e.step.ranges, change.Scan{Prefix: r.scan.Prefix, After: r.scan.After, Through: r.scan.Through, AsOf: recantpb.NeverExisted})
+	if !slices.ContainsFunc(e.first.Scans, func(declared *recantpb.ScanRange) bool { return covers(change.ScanOf(declared), r.scan) }) {
+		e.step.ranges = append(e.step.ranges, r.scan)
 	}
 	lines, obstacle := e.linesIn(r.scan, &e.delay)
 	e.failure = cmp.Or(e.failure, obstacle)
-	values, place := make(map[string]value, len(r.stored)), placeIn(r.scan)
+	values, place := make(map[string][]byte, len(r.stored)), placeIn(r.scan)
 	for _, row := range r.stored {
-		values[row.Key] = value{json: row.Value, source: row.Version}
+		values[row.Key] = row.Value
 	}
 	for _, l := range lines {
 		moment := uint64(r.scan.AsOf)
@@ -113,16 +110,17 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 			moment = e.commit - 1
 		}
 		if l.mayDiffer(moment, &e.delay) {
-			values[l.key] = e.input(l, moment)
-			e.noteOrigin(values[l.key], isNew(l.key))
+			_, wasShown := values[l.key]
+			values[l.key] = e.input(l, moment).json
+			if version := l.actual(moment).GetVersion(); r.scan.IsLookup() && !wasShown && version != 0 && place(l.key, values[l.key]) != "" {
+				e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(version)}) // a trace goes by the places that it really had
+			}
 		}
 	}
 	placed := map[string]*recantpb.ReplayRecord{}
-	for key, v := range values {
-		if at := place(key, v.json); at != "" {
-			if placed[at] = (&recantpb.ReplayRecord{Key: key, Value: v.json}); v.source != 0 && isNew(key) {
-				e.sources = append(e.sources, change.Ref{Key: key, Version: hlc.Timestamp(v.source)})
-			}
+	for key, json := range values {
+		if at := place(key, json); at != "" {
+			placed[at] = &recantpb.ReplayRecord{Key: key, Value: json}
 		}
 	}
 	list := &recantpb.ReplayList{Range: r.asked, Prefix: r.scan.Prefix}
@@ -130,6 +128,17 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 		list.Records = append(list.Records, placed[at])
 	}
 	return list
+}
+
+// covers reports whether one scan reads all that another does.
+func covers(wide, narrow change.Scan) bool {
+	if wide.After == "" {
+		narrow.After = ""
+	}
+	if wide.Through == "" {
+		narrow.Through = ""
+	}
+	return wide == narrow
 }
 
 // placeIn returns what orders the records of a scan's range. That gives "" for one that is not shown.

@@ -94,22 +94,95 @@ func TestAnotherJobsValueIsFlaggedWhereverAReplayCarriesIt(t *testing.T) {
 	}
 }
 
-func TestAnotherJobsDeletionIsFlaggedInAScanThatOnlyTheReplayMade(t *testing.T) {
-	t.Parallel()
-	b, second, _ := replayFirstJob(t, true, unlessOvercharged(func(tx *client.Tx, _ []byte) error {
+// counting returns a function that saves how many records there are under a prefix.
+func counting(prefix, to string) function {
+	return func(tx *client.Tx, _ []byte) error {
 		count := 0
-		for _, err := range tx.Scan(client.ScanQuery{Prefix: "rate/"}) {
+		for _, err := range tx.Scan(client.ScanQuery{Prefix: prefix}) {
 			if count++; err != nil {
 				return err
 			}
 		}
-		return tx.Put("out", fmt.Append(nil, count))
-	}, "out"))
-	var broken error
-	if b.want("out", "0"); !b.isOpen(second, "out") {
-		broken = fmt.Errorf("the count lacks a record that %s has brought back, and is not a conflict", second)
+		if _, err := tx.GetMany([]string{to}); err != nil {
+			return err
+		}
+		return tx.Put(to, fmt.Append(nil, count))
 	}
-	knownbug.Shows(t, "replayed-scan-hides-other-job", broken)
+}
+
+func TestAnotherJobsDeletionIsFlaggedWhereverAReplayCarriesAScanOfIt(t *testing.T) {
+	t.Parallel()
+	counted := counting("rate/", "between")
+	onceGood := func(tx *client.Tx, _ []byte) error {
+		if _, err := tx.GetMany([]string{"premium/ann"}); err != nil {
+			return err
+		}
+		return counted(tx, nil)
+	}
+	for name, steps := range map[string][]function{
+		"a scan that only the replay made": {unlessOvercharged(counting("rate/", "last"), "last")},
+		"to the readers of such a scan":    {unlessOvercharged(counting("rate/", "out")), copying("out", "next"), copying("next", "last")},
+		"by a new read of a count":         {counted, unlessOvercharged(copying("between", "last"))},
+		"by a new read of a tainted count": {onceGood, unlessOvercharged(copying("between", "last"))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, second, _ := replayFirstJob(t, true, steps...)
+			if b.want("last", "0"); !b.isOpen(second, "last") {
+				t.Errorf("the count lacks a record that %s has brought back, and is not a conflict", second)
+			}
+		})
+	}
+}
+
+// overwrite gives a value to many records.
+func (b books) overwrite(run, prefix string, count int, value string) {
+	writes := make([]client.Write, count)
+	for i := range writes {
+		writes[i] = client.Write{Op: client.OpPut, Key: fmt.Sprint(prefix, i), Value: []byte(value), Overwrite: true, Run: run}
+	}
+	for _, r := range b.Write(b.ctx, writes) {
+		b.must(r.Err)
+	}
+}
+
+func TestATotalOfOverAThousandNewReadsIsSettledAndStillTraced(t *testing.T) {
+	t.Parallel()
+	const count = recantpb.MaxReads + 50
+	total := func(tx *client.Tx, _ []byte) error {
+		sum := 0
+		for found, err := range tx.Scan(client.ScanQuery{Prefix: "rate/"}) {
+			if err != nil {
+				return err
+			}
+			sum += len(found.Value)
+		}
+		return tx.Put("out", fmt.Append(nil, sum))
+	}
+	for name, overwritten := range map[string]bool{"the rows of a new scan": false, "the versions under the job's overwrites": true} {
+		t.Run(name, func(t *testing.T) {
+			b, step := open(t, 1), total
+			b.overwrite("", "rate/", count, "1")
+			if b.set("second", "rate/7", "666"); overwritten {
+				b.overwrite("bad", "rate/", count, "10")
+				b.must(b.Edit(b.ctx, func(e *client.Editor) error { // a transaction could not check so many
+					for _, err := range e.Scan(client.ScanQuery{Prefix: "rate/"}) {
+						b.must(err)
+					}
+					e.Intent = &client.Intent{Name: "total"}
+					_, err := e.Put("out", fmt.Append(nil, 2*count))
+					return err
+				}))
+			} else {
+				b.overcharge("ann")
+				step = unlessOvercharged(total, "out")
+				b.run("total", step, "", 0)
+			}
+			b.replay(b.undo("bad"), client.Functions{"total": step}, client.ReplayOptions{}, 1, "")
+			if b.want("out", fmt.Sprint(count+2)); !b.isOpen(b.undo("second"), "out") {
+				t.Error("it has the second job's value in it, and is not a conflict")
+			}
+		})
+	}
 }
 
 func TestAReaderWithNoIntentIsFoundWhenAReplayCreatesWhatItMissed(t *testing.T) {

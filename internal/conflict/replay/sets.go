@@ -25,10 +25,8 @@ type set struct {
 	// lines are those that get a resolve.
 	lines    []*line
 	obstacle *obstacle
-	sources  []change.Ref
-	ranges   []change.Scan
-	origins  []origin
-	swayed   bool
+	basis
+	swayed bool
 }
 
 func (l *line) root() *line {
@@ -100,13 +98,15 @@ func (g *graph) sets() (sets []*set) {
 	for i, s := range g.order {
 		if homes[i] != nil {
 			into := setOf(homes[i])
-			into.origins = append(into.origins, s.origins...)
+			if s.addsReads() {
+				into.origins = append(into.origins, origin{s, false})
+			}
 			for _, out := range s.outputs {
 				if out.stray {
 					into.origins = append(into.origins, origin{s, true})
 				}
 			}
-			if into.sources, into.ranges = append(into.sources, s.sources...), append(into.ranges, s.ranges...); len(s.swayedBy) > 0 || s.torn || !s.first.Tainted {
+			if len(s.swayedBy) > 0 || s.torn || !s.first.Tainted {
 				into.obstacle = cmp.Or(into.obstacle, s.failure)
 			}
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	tooMany = &obstacle{"too_large", "it comes from over 1,000 versions that were not read the first time, " +
+	tooMany = &obstacle{"too_large", "it comes from more reads that were not made the first time than 1,000 versions and scans can cover, " +
 		"or more of the records that are linked to it would change than one resolve can settle, which is " + footprint.UnitLimits()}
 	tooBusy = &obstacle{"changed", "it or a linked record kept changing; have its writers save with if_clean, and replay again"}
 )
@@ -37,16 +37,17 @@ func (x *session) settle(ctx context.Context, job *budget.Job) error {
 		if err := job.Step(ctx); err != nil {
 			return err
 		}
-		if s.obstacle == nil && len(s.origins) > 0 {
-			s.sources = append(s.sources, g.sourcesOf(s.origins)...)
+		if s.obstacle == nil && !g.complete(&s.basis) {
+			s.obstacle = tooMany
 		}
-		s.sources = change.SortRefs(s.sources)
 		p := part{set: s, together: s.lines}
 		if s.obstacle == nil && (x.tries > 0 || !p.fits()) { // a key that stays the same needs no place in the transaction, and may be the busy one
 			needed := func(l *line) bool { return l.changed() || len(l.newLinks) > 0 }
 			p.rest = slices.DeleteFunc(slices.Clone(s.lines), needed)
 			if p.together = slices.DeleteFunc(slices.Clone(s.lines), func(l *line) bool { return !needed(l) }); !p.fits() {
-				s.obstacle = tooMany
+				if g.widen(&s.basis); !p.fits() {
+					s.obstacle = tooMany
+				}
 			}
 		}
 		if s.obstacle == nil {
@@ -90,6 +91,9 @@ func (x *session) retryOverflow(g *graph) {
 
 func (p part) fits() bool {
 	size, reads := footprint.OfReads(p.sources, len(p.together)), len(p.sources)+len(p.ranges)
+	for _, scan := range p.ranges {
+		size.Notes += len(p.together) * scan.Proto().SizeVT()
+	}
 	for _, l := range p.together {
 		if size.Old, size.New = size.Old+len(l.head()), size.New+len(l.final.json); reads+len(l.newLinks) > recantpb.MaxReads {
 			return false
@@ -121,7 +125,7 @@ func (x *session) write(ctx context.Context, g *graph, parts []part) (next []par
 		case refusal == nil:
 			x.settled(p)
 			for _, l := range p.rest {
-				next = append(next, part{set: &set{sources: p.sources, ranges: p.ranges}, together: []*line{l}})
+				next = append(next, part{set: &set{basis: p.basis}, together: []*line{l}})
 			}
 		case code == recantpb.Code_CODE_GUARD_VIOLATED:
 			x.leave(all, &obstacle{"guard_violated", refusal.Message})

@@ -57,10 +57,7 @@ type result struct {
 	failure *obstacle
 	// swayedBy are the inputs that were swayed.
 	swayedBy []*line
-	// sources and ranges are what the outputs come from, beside what the step declared.
-	sources []change.Ref
-	ranges  []change.Scan
-	origins []origin
+	basis
 }
 
 type output struct {

@@ -65,6 +65,9 @@ func (s *source) KindOf(c *change.Change) trace.Kind {
 
 func (s *source) kindOfOwnResolve(c *change.Change) trace.Kind {
 	kind := trace.Resolve
+	if c.Intent.Name == change.ByReplay { // it was shown the good value of all that it declares
+		return kind
+	}
 	if table.FollowsRepairs(s.pass) && readsOthers(c) {
 		kind |= trace.Drawing
 	}

@@ -459,6 +459,39 @@ func (c losing) ReadBackupImage(ctx context.Context, req *recantpb.ReadBackupIma
 	return c.BackupsClient.ReadBackupImage(ctx, req)
 }
 
+// overtaking has the groups split just before the last one's image begins.
+type overtaking struct {
+	recantpb.BackupsClient
+	images *atomic.Int64
+	split  func()
+}
+
+func (c overtaking) ReadBackupImage(ctx context.Context, req *recantpb.ReadBackupImageRequest, _ ...grpc.CallOption) (*recantpb.BackupImage, error) {
+	if req.Cursor == "" && c.images.Add(-1) == 0 {
+		c.split()
+	}
+	return c.BackupsClient.ReadBackupImage(ctx, req)
+}
+
+func TestImagesOutlastASplit(t *testing.T) {
+	slow.Test(t)
+	const groups = 5 // more than are read at once, so one image is whole by then
+	original, place := startWith(t, 1, withGroups(groups), smallSegments), t.TempDir()
+	original.runJobs(0, 2)
+	b, _ := original.take(folderShelf(place))
+	split := overtaking{original.Backups(), new(atomic.Int64), func() { original.splitInto(2 * groups) }}
+	split.images.Store(groups)
+	b, err := backup.TakeImages(t.Context(), split, b, true, &backup.Progress{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if folders := b.ImageFolders(); len(folders) != 2 {
+		t.Errorf("the images from before the split and after it are in %q", folders)
+	}
+	must(0, b.Check(t.Context(), &backup.Progress{}))
+	direct(t, b, place, 1).wantCopyOf(original, b)
+}
+
 func TestImagesInS3OutlastLostRepliesAndNodes(t *testing.T) {
 	slow.Test(t)
 	config, ctx := shelftest.StartSeaweed(t, "backups"), t.Context()

@@ -41,6 +41,11 @@ func TakeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, 
 		}
 		return b, nil
 	}
+	return takeImages(ctx, cluster, b, force, progress, make([]*image, len(b.Groups)))
+}
+
+// takeImages makes those that are nil in fresh, which has a place for each group.
+func takeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, force bool, progress *Progress, fresh []*image) (*Backup, error) {
 	m := &imager{taker: &taker{Backup: b, cluster: cluster, progress: progress, encoder: newEncoder()}, listed: newListing(b.shelf)}
 	images, newer := b.Imaged()
 	due, begun := force || newer > max(images, leastWorthImages), make([]*imageSoFar, len(b.Groups))
@@ -55,15 +60,29 @@ func TakeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, 
 	if !due {
 		return b, nil
 	}
-	fresh := make([]*image, len(b.Groups))
-	err := eachGroup(ctx, b.Groups, func(ctx context.Context, g int) (err error) {
-		fresh[g], err = m.copyImage(ctx, g, begun[g])
+	err := eachGroup(ctx, b.Groups, func(ctx context.Context, g int) error {
+		if fresh[g] != nil {
+			return nil
+		}
+		made, err := m.copyImage(ctx, g, begun[g])
+		if err == nil {
+			fresh[g] = made
+		}
 		return err
 	})
+	sofar := &freshImages{b.Checkpoint, fresh}
+	if recantpb.CodeOf(err) == recantpb.Code_CODE_NOT_FOUND {
+		// A group that has been split gives no image. A new backup names its heirs, and splits come to an end.
+		if later, again := Take(ctx, cluster, b.shelf, false, progress); again == nil && len(later.Groups) > len(b.Groups) {
+			if fresh, err = sofar.handedDown(later.Checkpoint); err == nil {
+				return takeImages(ctx, cluster, later, true, progress, fresh)
+			}
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	return take(ctx, cluster, b.shelf, false, progress, &freshImages{b.Checkpoint, fresh})
+	return take(ctx, cluster, b.shelf, false, progress, sofar)
 }
 
 // imageSoFar is the bundles that are stored, and the cluster's word for them.
@@ -172,15 +191,28 @@ type freshImages struct {
 	images []*image
 }
 
+// handedDown returns, for each group of a later checkpoint, its own image or its ancestor's.
+func (f *freshImages) handedDown(later *evidence.Checkpoint) ([]*image, error) {
+	ancestors, ok := f.of.Ancestors(later.GroupRanges())
+	if !ok || !slices.Equal(f.of.Gaps, later.Gaps) {
+		return nil, errors.New("a recovery has overtaken the images")
+	}
+	images := make([]*image, len(ancestors))
+	for g, ancestor := range ancestors {
+		images[g] = f.images[ancestor]
+	}
+	return images, nil
+}
+
 // adopt gives the images to the groups of a backup whose history has been copied, and checks that the place has them whole.
 func (f *freshImages) adopt(ctx context.Context, t *taker) error {
-	ancestors, ok := f.of.Ancestors(t.Checkpoint.GroupRanges())
-	if !ok || !slices.Equal(f.of.Gaps, t.Checkpoint.Gaps) {
-		return errors.New("a recovery has overtaken the images")
+	images, err := f.handedDown(t.Checkpoint)
+	if err != nil {
+		return err
 	}
 	m := &imager{taker: t, listed: newListing(t.shelf)}
-	for g, ancestor := range ancestors {
-		t.Groups[g].Image = f.images[ancestor]
+	for g := range images {
+		t.Groups[g].Image = images[g]
 		signed, err := t.openImage(g)
 		if err == nil {
 			err = t.checkPlace(ctx, g, signed)

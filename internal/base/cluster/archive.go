@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -37,10 +38,11 @@ func RestoredFrom(place string) Archive {
 	return Archive{Locations: []string{place}, Off: true, KeepLocal: DefaultKeepLocal, Backup: place}
 }
 
-// CheckWritable refuses the place of that backup.
+// CheckWritable refuses the place of that backup, and any inside it, which would be deleted with it. It goes by the names alone.
 func (a Archive) CheckWritable(location string) error {
-	if a.Backup != "" && strings.TrimRight(location, "/") == strings.TrimRight(a.Backup, "/") {
-		return recantpb.Invalidf("%s holds the backup that the cluster was restored from; the archive needs a place of its own", location)
+	asFolder := func(name string) string { return strings.TrimSuffix(path.Clean(name), "/") + "/" }
+	if a.Backup != "" && strings.HasPrefix(asFolder(location), asFolder(a.Backup)) {
+		return recantpb.Invalidf("%s holds the backup that the cluster was restored from; the archive needs a place of its own, outside that", a.Backup)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -292,5 +293,18 @@ func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ e
 	if settings.Backup != "" && (Present{p.Marker, a, settings.Backup}).findMarker(ctx) == nil {
 		return "", settings.CheckWritable(settings.Backup)
 	}
+	if err := (cluster.Archive{Backup: withoutLinks(settings.Backup)}).CheckWritable(withoutLinks(location)); err != nil {
+		return "", err
+	}
 	return p.Marker, nil
+}
+
+// withoutLinks follows the links in a folder's path, if it can.
+func withoutLinks(location string) string {
+	if filepath.IsAbs(location) {
+		if resolved, err := filepath.EvalSymlinks(location); err == nil {
+			return resolved
+		}
+	}
+	return location
 }

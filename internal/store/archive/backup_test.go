@@ -1,6 +1,8 @@
 package archive_test
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -26,5 +28,41 @@ func TestTheBackupsPlaceIsNoArchiveUnderAnyName(t *testing.T) {
 	}
 	if _, err := a.Mark(t.Context(), "other"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNoArchiveLiesInsideTheBackupsPlace(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.MkdirAll(dir+"/place/old", 0o700), os.Symlink("place", dir+"/link"), os.Symlink("place/old", dir+"/deep")); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		backup, archive string
+		inside          bool
+	}{
+		{"s3://bucket/harbor", "s3://bucket/harbor/archive", true},
+		{"s3://bucket/", "s3://bucket/archive", true},
+		{"s3://bucket/harbor", "s3://bucket/harbor2", false},
+		{"s3://bucket/harbor", "s3://bucket", false},
+		{dir + "/place", dir + "/place/a/b", true},
+		{dir + "/place", dir + "/link/archive", true},
+		{dir + "/link", dir + "/place/archive", true},
+		{dir + "/place", dir + "/deep", true},
+		{dir + "/place", dir + "/place/../beside", false},
+	} {
+		a := archive.New(archive.Options{
+			Settings: func() cluster.Archive { return cluster.RestoredFrom(c.backup) },
+			Open: func(location string) (shelf.Shelf, error) {
+				if strings.HasPrefix(location, "s3://") {
+					return &archivetest.Memory{}, nil
+				}
+				return shelf.Open(location, shelf.S3Config{})
+			},
+		})
+		_, err := a.Mark(t.Context(), c.archive)
+		if (err != nil) != c.inside || c.inside && !strings.Contains(err.Error(), "a place of its own") {
+			t.Errorf("beside a backup in %s, %s gives %v", c.backup, c.archive, err)
+		}
+		a.Close()
 	}
 }

@@ -271,3 +271,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Many rollbacks' small saves waited for each other](bugs/small-saves-wait-for-each-other.md).
 - [A lock in `fanout.ReadThrough` stopped simulated time](bugs/read-through-stops-simulated-time.md).
 - [One node's return moved leaders all round the cluster](bugs/one-return-moves-leaders-everywhere.md).
+- [A split made `backup create --images now` fail](bugs/split-overtakes-images.md).
+- [With a mapper of your own, the Java client cut 1.5 to 1](bugs/java-own-mapper-cuts-fractions.md).

@@ -1,6 +1,5 @@
 package com.harbormutual.recant;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -79,9 +78,9 @@ public final class Builder {
     return this;
   }
 
-  /** Converts your classes to and from values with a copy of this mapper, as for java.time. */
+  /** Converts your classes to and from values with a copy of this mapper, as for java.time. The copy keeps numbers exact. */
   public Builder mapper(ObjectMapper own) {
-    mapper = own.copy().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+    mapper = Json.exact(own.copy());
     return this;
   }
 

@@ -25,14 +25,16 @@ import java.util.stream.StreamSupport;
 /** JSON with exact numbers. */
 final class Json {
   /** It writes NaN bare, so that it is refused and not saved as a string. */
-  static final ObjectMapper MAPPER = JsonMapper.builder()
-      .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-      .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-      .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
-      .build();
+  static final ObjectMapper MAPPER = exact(JsonMapper.builder().disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS).build());
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   private Json() {}
+
+  /** Changes a mapper so that it neither cuts 1.5 to 1 for an int, nor spells 100.00 as 1E+2. */
+  static ObjectMapper exact(ObjectMapper mapper) {
+    return mapper.enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .setNodeFactory(new JsonNodeFactory(true));
+  }
 
   static ObjectNode object() {
     return NODES.objectNode();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 
 final class RecordsTest extends OnCluster {
   record Policy(BigDecimal premium, int term) {}
+
+  record Open(JsonNode premium) {}
 
   @Test
   void savingARecordKeepsEveryNumber() throws IOException {
@@ -43,6 +46,16 @@ final class RecordsTest extends OnCluster {
       fails(Code.INVALID, () -> CLIENT.get(key).as(Policy.class));
     }
     fails(Code.INVALID, () -> CLIENT.write(Write.put(other, Map.of("premium", Double.NaN))));
+  }
+
+  @Test
+  void noMapperAltersANumber() {
+    CLIENT.write(Write.put(key, Map.of("premium", 1, "term", 1.5)));
+    CLIENT.write(Write.put(other, Map.of("premium", new BigDecimal("100.00"))));
+    for (Recant client : List.of(Recant.builder(System.getenv("RECANT_ADDR"), TOKEN).mapper(new ObjectMapper()).build(), CLIENT)) {
+      fails(Code.INVALID, () -> client.get(key).as(Policy.class));
+      assertEquals("100.00", client.get(other).as(Open.class).premium().toString());
+    }
   }
 
   @Test

@@ -273,3 +273,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [One node's return moved leaders all round the cluster](bugs/one-return-moves-leaders-everywhere.md).
 - [A split made `backup create --images now` fail](bugs/split-overtakes-images.md).
 - [With a mapper of your own, the Java client cut 1.5 to 1](bugs/java-own-mapper-cuts-fractions.md).
+- [A new token with its prefixes in another order lost what was typed](bugs/reordered-prefixes-lose-typing.md).

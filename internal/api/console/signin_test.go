@@ -81,3 +81,25 @@ func TestARefusedTokenLosesNothingThatWasTyped(t *testing.T) {
 		t.Errorf("bob is shown %q", reason)
 	}
 }
+
+func TestTheOrderOfATokensPrefixesLosesNothingThatWasTyped(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	s.signIn(b, "ann", "operator")
+	refuseAndEnter := func(prefixes ...string) {
+		b.typeInto("run", "bad")
+		b.typeInto("reason", "a long story")
+		call[object](s, "POST", "/v1/revocations", object{"subject": "ann"})
+		b.keys(kb.Enter)
+		b.see("Not signed in")
+		b.paste("token", call[struct{ Token string }](s, "POST", "/v1/tokens", object{"subject": "ann", "roles": []string{"operator"}, "prefixes": prefixes}).Token)
+		b.keys(kb.Enter)
+		b.see("Changes to undo")
+	}
+	b.open("plan")
+	refuseAndEnter("a/", "b/")
+	refuseAndEnter("b/", "a/")
+	if reason := eval[string](b, "document.querySelector('[name=reason]').value"); reason != "a long story" {
+		t.Errorf("the form now has %q", reason)
+	}
+}

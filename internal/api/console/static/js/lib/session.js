@@ -32,8 +32,10 @@ export function prefixesWithin(wanted = '') {
   return within.length > 0 && within[0] !== wanted ? within : undefined;
 }
 
+const inAnyOrder = (claim) => JSON.stringify([claim].flat().sort());
+
 /** Whether a token says the same as the tab's own, in each of these claims. */
-export const agreesIn = (jwt, ...names) => names.every((name) => JSON.stringify(claims(jwt)?.[name]) === JSON.stringify(claims()?.[name]));
+export const agreesIn = (jwt, ...names) => names.every((name) => inAnyOrder(claims(jwt)?.[name]) === inAnyOrder(claims()?.[name]));
 
 export function signIn(jwt) {
   sessionStorage.setItem(STORED, jwt);

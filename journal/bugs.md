@@ -274,3 +274,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A split made `backup create --images now` fail](bugs/split-overtakes-images.md).
 - [With a mapper of your own, the Java client cut 1.5 to 1](bugs/java-own-mapper-cuts-fractions.md).
 - [A new token with its prefixes in another order lost what was typed](bugs/reordered-prefixes-lose-typing.md).
+- [`if_clean` kept places for any number of fields](bugs/places-kept-for-any-field.md).

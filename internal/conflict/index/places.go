@@ -8,6 +8,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/fieldtaint"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
+	"github.com/harbor-mutual/recant/internal/store/fieldindex"
 )
 
 const (
@@ -41,6 +43,8 @@ type damage struct {
 type placesByField struct {
 	mu  sync.Mutex
 	all map[placesName]*places
+	// unindexed is the only one of those that has no index. A caller may declare lookups of any number of fields, and each holds every damaged key.
+	unindexed placesName
 }
 
 type placesName struct{ source, prefix, field string }
@@ -65,7 +69,7 @@ type place struct {
 	from hlc.Timestamp
 }
 
-func (b *placesByField) of(source string, lookup change.Scan) *places {
+func (b *placesByField) of(source string, lookup change.Scan, catalog *fieldindex.Catalog) *places {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	name := placesName{source, strings.Clone(lookup.Prefix), strings.Clone(lookup.Field)}
@@ -75,6 +79,13 @@ func (b *placesByField) of(source string, lookup change.Scan) *places {
 	}
 	if b.all == nil {
 		b.all = map[placesName]*places{}
+	}
+	if !slices.ContainsFunc(catalog.Indexes, func(x fieldindex.Index) bool { return x.Prefix == name.prefix && x.Field == name.field }) {
+		if last := b.all[b.unindexed]; last != nil {
+			last.expiry.Stop()
+			delete(b.all, b.unindexed)
+		}
+		b.unindexed = name
 	}
 	b.all[name] = &places{turn: semaphore.NewWeighted(1), expiry: time.AfterFunc(keepPlaces, func() {
 		b.mu.Lock()

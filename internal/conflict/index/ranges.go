@@ -42,7 +42,7 @@ func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, caller string,
 			keys := d.keysIn(scan)
 			if scan.IsLookup() {
 				job.Pause()
-				if keys, err = st.places.of(name, scan).keysReadBy(ctx, d, scan); err != nil {
+				if keys, err = st.places.of(name, scan, d.group.Catalog()).keysReadBy(ctx, d, scan); err != nil {
 					return nil, err
 				}
 			}

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/node"
@@ -156,6 +158,26 @@ func TestRestoredHeirsShareTheFilesOfTheirCommonHistory(t *testing.T) {
 	if len(large) != 2 || !os.SameFile(large[0], large[1]) {
 		t.Errorf("the %d full segments are not two names of one file", len(large))
 	}
+}
+
+func TestStoredBytesCountsSharedHistoryOnce(t *testing.T) {
+	slow.Test(t)
+	s := start(t, 1)
+	s.putNoise(38) // which fills a segment
+	s.splitInto(4 * len(s.Layout.Groups))
+	var files []os.FileInfo
+	var onDisk uint64
+	for _, path := range glob(node.StoreDir(filepath.Join(s.Dir, "n1")), "*/*/*") {
+		info, err := os.Stat(path) // a parent's may have gone
+		if err == nil && !slices.ContainsFunc(files, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			files, onDisk = append(files, info), onDisk+uint64(info.Size())
+		}
+	}
+	var broken error
+	if stored := must(s.Service().Status(t.Context(), &recantpb.StatusRequest{})).Nodes[0].StoredBytes; stored > onDisk*3/2 {
+		broken = fmt.Errorf("stored_bytes is %d, and the groups' files take %d", stored, onDisk)
+	}
+	knownbug.Shows(t, "stored-bytes-counts-shared-history", broken)
 }
 
 // segmentSums returns the checksums of the groups' large files of one name.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
@@ -69,4 +70,33 @@ func BenchmarkMerge(b *testing.B) {
 		m.take(len(all), usualHashCut, func() {})
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(all)), "ns/mention")
+}
+
+func TestTheLogIsCheckedForEachMentionOfSeveralRanges(t *testing.T) {
+	const groups, versions = 5, 2 * checkedTogether
+	// Three keys share each version, so that some lie on both sides of a range's end.
+	n, named := news{byGroup: map[cluster.GroupID][][]byte{}, pace: func() {}}, make([]mentions, groups)
+	var all mentions
+	for i := range uint64(3 * versions) {
+		named[i%groups].add(hlc.Timestamp(2+i/3*2), i)
+		all.add(hlc.Timestamp(2+i/3*2), i)
+	}
+	for g := range named {
+		for named[g].len() > 0 {
+			n.byGroup[cluster.GroupID(g)] = append(n.byGroup[cluster.GroupID(g)], named[g].take(5000))
+		}
+	}
+	if !n.hasAll(all) {
+		t.Error("the log lacks some of its own mentions")
+	}
+	for _, i := range []int{0, checkedTogether - 1, checkedTogether, checkedTogether + 2, all.len() - 1} {
+		all.hashes[i] = ^uint64(i)
+		if n.hasAll(all) {
+			t.Errorf("the log has mention %d with another hash", i)
+		}
+		all.hashes[i] = uint64(i)
+	}
+	if all.add(2*versions+1, 0); n.hasAll(all) {
+		t.Error("the log has a version past its last")
+	}
 }

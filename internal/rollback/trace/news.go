@@ -141,25 +141,55 @@ func (n *news) isSound() bool {
 	return relied.len() == 0 || n.hasAll(relied)
 }
 
-// hasAll reads the whole log.
+// checkedTogether mentions, with their filter, fit the processor's cache.
+const checkedTogether = 1 << 14
+
+// hasAll reads the whole log, as one range of versions after another.
 func (n *news) hasAll(m mentions) bool {
 	m.sort(n.pace)
-	of, known := soughtOf(m, n.pace), make([]bool, m.len())
+	var runs []stream
 	for _, named := range n.byGroup {
 		for _, encoded := range named {
-			for s, read := (stream{rest: encoded}), 0; s.next(); read++ {
-				if of.mayHave(s.version) {
-					for i, _ := slices.BinarySearch(of.versions, s.version); i < of.len() && of.versions[i] == s.version; i++ {
-						known[i] = known[i] || of.hashes[i] == s.hash
-					}
-				}
-				if read%(16*visitsPerPace) == 0 {
-					n.pace()
-				}
+			if s := (stream{rest: encoded}); s.next() {
+				runs = append(runs, s)
 			}
 		}
 	}
-	return !slices.Contains(known, false)
+	for m.len() > 0 {
+		end := min(checkedTogether, m.len())
+		for end < m.len() && m.versions[end] == m.versions[end-1] {
+			end++
+		}
+		var all bool
+		if runs, all = soughtOf(mentions{m.versions[:end], m.hashes[:end]}, n.pace).areIn(runs, n.pace); !all {
+			return false
+		}
+		m.versions, m.hashes = m.versions[end:], m.hashes[end:]
+	}
+	return true
+}
+
+// areIn takes streams that are each at a mention, and reads them past the last version that is sought. It returns those that have not ended.
+func (s *sought) areIn(runs []stream, pace func()) (rest []stream, all bool) {
+	known, last, visits := make([]bool, s.len()), s.versions[s.len()-1], 0
+	rest = runs[:0]
+	for _, run := range runs {
+		more := true
+		for ; more && run.version <= last; more = run.next() {
+			if s.mayHave(run.version) {
+				for i, _ := slices.BinarySearch(s.versions, run.version); i < s.len() && s.versions[i] == run.version; i++ {
+					known[i] = known[i] || s.hashes[i] == run.hash
+				}
+			}
+			if visits++; visits%(16*visitsPerPace) == 0 {
+				pace()
+			}
+		}
+		if more {
+			rest = append(rest, run)
+		}
+	}
+	return rest, !slices.Contains(known, false)
 }
 
 // forget is given how many entries every group has heard.

@@ -45,6 +45,30 @@ With random luck (`-harbor`), six runs each on 72 nodes and nine on 30:
 On 30 nodes the slowest share takes 6 s or more, and that group only then hears the log. Hearing it on a second core meanwhile is the next gain: on 72 machines that wait was 1.7 s of a search's 6.2. It is not built.
 That run also bears the constants out, at 16 µs for a version found and 0.5 for one heard of.
 
+## Early losses, and a model that repeats
+
+The model's test failed once, at 14.12 s against a bound of 14.11. Calls of one moment ran in the order of their goroutines, which moved a run by some hundredths of a second.
+They now run one at a time, in a fixed order (`agenda_test.go`), and that run gave 14.12 every time.
+
+**The six seconds more are one group's share.** The slowest takes 3.7 s over it, and is the last to close. A first loss at 1.5 s or sooner put the second on that group, just before it had saved.
+An election and that share follow, and then a third loss's election holds up the start. No order of the driver's requests shortens that. It can only let the other groups close sooner.
+
+A leader that was lost before all shares were known used to search its own at once, and held the log open meanwhile. Each figure is the mean of 48 runs, with other victims and first moments.
+
+| An early new leader | A node lost every 5 s | Cold handovers |
+| --- | --- | --- |
+| Searches its share at once, as before | 8.8 | 23.5 |
+| Stands in, and takes its share once it has caught up if others' are still unknown | 0.4 more, in another 48 | Not run |
+| Any stand-in also does so if some group has much of the log to hear | 8.8 | 22.4, but up to twice as long after a loss at 4 s |
+| **Only an early one does so** | 8.9 | **20.7** |
+
+Standing in until the log is finished, whatever happens, took the lost zone from 27 s to 38.
+A group also names all of its share before it hears any news, so that its next leader can stand in. By itself that gains nothing, and with scans it made a seed with many losses take 80 times as long, so it is done only without them.
+
+The worst of the test's 20 moments is now 13.85 s. **The worst case is no better:** with other victims, one run of 48 took 14.2 s both before and after the first of these changes. [That is open](bugs/slow-shares-miss-the-undos-aims.md).
+
+Before a close, the driver checks that the log has all that the groups relied on. That now takes 16,384 mentions at a time, whose filter stays in the cache: 0.33 s of CPU where it was 1.2, on a busy machine. The model counts neither.
+
 ## On processes
 
 Release 0.4.0 wrote 4 million changes and a chain of 300 hops on 12 nodes, and listed 51,499 conflicts. After the upgrade, `scripts/time_undo.py` gave that same list in all ten runs.

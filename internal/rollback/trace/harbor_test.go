@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -19,7 +20,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/slow"
-	"github.com/harbor-mutual/recant/internal/base/wait"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
 )
@@ -30,8 +30,8 @@ import (
 //	go test ./internal/rollback/trace -run HarborsUndo -v -harbor
 var (
 	harborRuns   = flag.Bool("harbor", false, "model Harbor's undo at every size, and print the times")
-	harborOnly   = flag.String("case", "", "model only the case that has this name")
-	harborNodes  = flag.Int("nodes", 0, "model only the size that has so many nodes")
+	harborOnly   = flag.String("case", "", "with -harbor, model only the case that has this name")
+	harborNodes  = flag.Int("nodes", 0, "with -harbor, model only the size that has so many nodes")
 	harborLog    = flag.Bool("steps", false, "print the driver's log")
 	harborHot    = flag.Int("hot", 0, "tainted versions of one busy key")
 	harborSpread = flag.Float64("tainted", 1.56, "tainted versions for each target, as in the drill")
@@ -59,6 +59,7 @@ const (
 
 // damage has the tainted versions, by number. A mention's version gives its number.
 type damage struct {
+	targets int
 	// shard is where each is, reader the one that read it, and read the reverse. Zero is none.
 	shard        []uint16
 	reader, read []uint32
@@ -67,11 +68,11 @@ type damage struct {
 }
 
 // newDamage has the targets in 400 of each 512 groups, each of which has two shards. Their readers are anywhere.
-func newDamage(groups int) *damage {
+func newDamage(groups, targets int) *damage {
 	const mostReaders = 0.8
 	readers, rng := min(1 - *harborOwn / *harborSpread, mostReaders), rand.New(rand.NewPCG(1, 2))
-	d := &damage{shard: []uint16{0}, own: make([][]uint32, 2*groups)}
-	own := int(harborTargets * *harborSpread * (1 - readers))
+	d := &damage{targets: targets, shard: []uint16{0}, own: make([][]uint32, 2*groups)}
+	own := int(float64(targets) * *harborSpread * (1 - readers))
 	for i := range own + *harborHot {
 		shard := 0
 		if i < own {
@@ -111,8 +112,10 @@ type harbor struct {
 	*damage
 	nodes, hops int
 	began       time.Time
-	seed        uint64
-	driver      *Driver
+	// seed is that of its luck, if it has all kinds.
+	seed    uint64
+	driver  *Driver
+	newPost func(context.Context, Cluster) post
 
 	mu     sync.Mutex
 	groups []*harborGroup
@@ -129,8 +132,8 @@ type harbor struct {
 }
 
 type harborTotals struct {
-	seconds, bytes float64
-	windows, calls int
+	seconds, bytes         float64
+	windows, calls, losses int
 	// found is all the groups' finds, of which some may be repeats.
 	found int
 }
@@ -168,8 +171,8 @@ type harborGroup struct {
 
 func newHarbor(nodes, groups int, d *damage, c harborCase) *harbor {
 	h := &harbor{
-		harborCase: c, damage: d, nodes: nodes, hops: nodes, began: time.Now(), seed: rand.Uint64(), rng: rand.New(rand.NewPCG(1, 1)), nextLoss: c.lossEvery,
-		finder: make([]uint32, len(d.shard)), byID: map[cluster.GroupID]*harborGroup{}, entries: map[uint64]*harborEntry{},
+		harborCase: c, damage: d, nodes: nodes, hops: nodes, began: time.Now(), rng: rand.New(rand.NewPCG(1, 1)), nextLoss: c.lossEvery,
+		newPost: newAgenda, finder: make([]uint32, len(d.shard)), byID: map[cluster.GroupID]*harborGroup{}, entries: map[uint64]*harborEntry{},
 	}
 	if nodes > 64 {
 		h.hops = 2*int(math.Ceil(math.Sqrt(float64(nodes)))) - 2
@@ -214,15 +217,15 @@ func (h *harbor) now() float64 { return time.Since(h.began).Seconds() }
 func (h *harbor) sleep(ctx context.Context, until float64) {
 	h.mu.Unlock()
 	defer h.mu.Lock()
-	wait.Sleep(ctx, time.Duration(math.Ceil(until*1e3))*time.Millisecond-time.Since(h.began))
+	sleepUntil(ctx, h.began.Add(time.Duration(math.Ceil(until*1e3))*time.Millisecond))
 }
 
 // luck returns a factor whose median is 1.
-// The order in which calls of one moment run alters all that follows, so in a run that has bounds to keep, only a group's own share has luck, and always the same.
+// With no seed only a group's own share has luck, and always the same, so that a fault's run can be compared with the calm one.
 func (h *harbor) luck(of int, spread float64, share bool) float64 {
-	if !*harborRuns && !share {
+	if h.seed == 0 && !share {
 		return 1
-	} else if !*harborRuns {
+	} else if h.seed == 0 {
 		return math.Exp(spread * rand.New(rand.NewPCG(uint64(of), 1)).NormFloat64())
 	}
 	return math.Exp(spread * rand.New(rand.NewPCG(uint64(of)^h.seed, uint64(time.Since(h.began)))).NormFloat64())
@@ -261,6 +264,7 @@ func (h *harbor) loseEvery(stride int) {
 }
 
 func (h *harbor) lose(g *harborGroup) {
+	h.losses++
 	if *g = (harborGroup{id: g.id, first: g.first, last: g.last, through: g.saved, saved: g.saved, cold: h.cold}); !h.handover {
 		g.led = h.now() + electionSeconds
 	}
@@ -311,12 +315,14 @@ func (h *harbor) Call(ctx context.Context, reqs Requests) (Replies, error) {
 			return nil, ErrLost
 		}
 	}
-	for req, n := range copies {
-		arrives[req] = h.transmit(req.SizeVT(), n)
-	}
-	end, answered, news := 0.0, map[*harborGroup]float64{}, map[*pb.StepRequest][]*harborEntry{}
-	for id, req := range reqs {
-		g := h.byID[id]
+	end, news := 0.0, map[*pb.StepRequest][]*harborEntry{}
+	var called []*harborGroup
+	var answered []float64
+	for _, id := range slices.Sorted(maps.Keys(reqs)) {
+		g, req := h.byID[id], reqs[id]
+		if _, sent := arrives[req]; !sent {
+			arrives[req] = h.transmit(req.SizeVT(), copies[req])
+		}
 		at := max(arrives[req], g.led) + delaySeconds*h.luck(-1-int(id)%h.nodes, delaySpread, false)
 		if g.reply == nil || g.step != req.GetStep() || g.turn != req.GetTurn() {
 			if news[req] == nil {
@@ -324,13 +330,13 @@ func (h *harbor) Call(ctx context.Context, reqs Requests) (Replies, error) {
 			}
 			h.begin(g, req, news[req], at)
 		}
-		answered[g] = min(max(g.ready, at), at+callSeconds)
-		end = max(end, answered[g])
+		at = min(max(g.ready, at), at+callSeconds)
+		called, answered, end = append(called, g), append(answered, at), max(end, at)
 	}
 	h.sleep(ctx, end)
 	replies, back := Replies{}, 0.0
-	for g, at := range answered {
-		if replies[g.id] = cmp.Or(g.reply, &pb.StepResponse{Lost: true}); g.ready > at {
+	for i, g := range called {
+		if replies[g.id] = cmp.Or(g.reply, &pb.StepResponse{Lost: true}); g.ready > answered[i] {
 			replies[g.id] = &pb.StepResponse{Pending: true}
 		}
 		back += float64(replies[g.id].SizeVT()) + 2*readBytesPerChange*float64(replies[g.id].GetBytes())/usualEventBytes
@@ -408,7 +414,7 @@ func (h *harbor) handle(g *harborGroup, req *pb.StepRequest, news []*harborEntry
 	}
 	c := checkpoint{Progress: Progress{Through: g.through}}
 	if leads {
-		c.Targets = uint64(harborTargets * min(float64(g.through)/harborHistory, 1))
+		c.Targets = uint64(float64(h.targets) * min(float64(g.through)/harborHistory, 1))
 		c.Derived = uint64(float64(c.Targets) * (*harborSpread - 1) / 5)
 	}
 	reply.Checkpoint, reply.Through = c.encode(), uint64(g.saved)
@@ -418,7 +424,7 @@ func (h *harbor) handle(g *harborGroup, req *pb.StepRequest, news []*harborEntry
 // search takes as long over a version that it finds again as it did the first time.
 func (h *harbor) search(g *harborGroup, req *pb.StepRequest, news []*harborEntry) (*pb.StepResponse, float64) {
 	var met, relied []uint32
-	work := secondsPerRequest
+	work, own := secondsPerRequest, 0
 	switch upTo := hlc.Timestamp(req.GetUpTo()); {
 	case req.GetDo() != pb.StepRequest_SEARCH:
 		for _, e := range news {
@@ -435,8 +441,9 @@ func (h *harbor) search(g *harborGroup, req *pb.StepRequest, news []*harborEntry
 	default:
 		h.searches++
 		g.search, g.kept, g.upTo, g.found, g.named, g.onlyReaders = h.searches, false, upTo, nil, 0, req.GetOnlyReaders()
-		if !g.onlyReaders {
-			met = slices.Concat(h.own[g.first : g.last+1]...)
+		if !g.onlyReaders { // none of these is a reader, so none is met again
+			g.found = slices.Concat(h.own[g.first : g.last+1]...)
+			h.found, own = h.found+len(g.found), len(g.found)
 		}
 	}
 	if req.GetAllowance() > 0 {
@@ -451,7 +458,7 @@ func (h *harbor) search(g *harborGroup, req *pb.StepRequest, news []*harborEntry
 	some, cost := g.found[g.named:min(len(g.found), g.named+int(max(req.GetMaxTainted(), 1)))], int64(len(g.found))*unitsPerVersion
 	g.named += len(some)
 	return &pb.StepResponse{Tainted: nameAll(some), Relied: nameAll(relied), Found: int64(len(g.found)), Cost: cost, TooDear: cost > g.allowance},
-		work + float64(len(met))*secondsPerVersion
+		work + float64(own+len(met))*secondsPerVersion
 }
 
 func (d *damage) readersOf(told *pb.StepRequest) *harborEntry {
@@ -481,6 +488,7 @@ func (h *harbor) trace(t *testing.T, upTo hlc.Timestamp) harborTotals {
 	w, began := newWorld(1, 1, 0), time.Now()
 	memory := &Memory{SearchBytes: 1 << 30, WindowBytes: 1 << 30} // a cache of 4 GiB
 	c := DriverConfig{Cluster: h, Pacer: w, Rows: w.rows, RoundBytes: 512 << 20, Memory: memory, AtRest: func() bool { return false }}
+	c.newPost = h.newPost
 	if *harborLog {
 		c.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
 	}
@@ -501,13 +509,6 @@ func (h *harbor) trace(t *testing.T, upTo hlc.Timestamp) harborTotals {
 	}
 }
 
-// undo returns what the plan's trace took, and the real pass's.
-func (h *harbor) undo(t *testing.T) (plan, started harborTotals) {
-	plan = h.trace(t, harborHistory)
-	// The real pass adopts the plan's spans, and has the live changes since the cut before it, and the reverts.
-	return plan, h.trace(t, hlc.Timestamp(harborHistory+harborRate*(h.now()+h.review)+harborTargets))
-}
-
 func (x harborTotals) String() string {
 	return fmt.Sprintf("%6.1f s %4d windows %6d calls %5.1f GB", x.seconds, x.windows, x.calls, x.bytes/1e9)
 }
@@ -519,49 +520,101 @@ var harborCases = []harborCase{
 	{name: "cold handovers", lossEvery: 5.5, wholeNode: true, handover: true, cold: true},
 }
 
-// requireTwiceCalm has the losses begin at other moments too, as one more or less moves a run by five seconds.
-func requireTwiceCalm(t *testing.T, size [2]int, d *damage, c harborCase, calm float64) {
-	for first := c.lossEvery; first > 0; first -= 0.25 {
-		h := newHarbor(size[0], size[1], d, c)
-		h.nextLoss = first
-		if plan, started := h.undo(t); plan.seconds+started.seconds > 2*calm {
-			t.Errorf("with the first loss at %.2f s it took %.1f s, and calm %.1f", first, plan.seconds+started.seconds, calm)
-		} else {
-			t.Logf("with the first loss at %.2f s: %.1f s", first, plan.seconds+started.seconds)
+// harborUndo is what one undo took.
+type harborUndo struct {
+	plan, started harborTotals
+}
+
+func (u harborUndo) seconds() float64 { return u.plan.seconds + u.started.seconds }
+
+func (u harborUndo) String() string {
+	return fmt.Sprintf("%6.1f s | plan: %v | real: %v", u.seconds(), u.plan, u.started)
+}
+
+// modelUndo runs one in a bubble of its own. adjust may be nil.
+func modelUndo(t *testing.T, nodes int, d *damage, c harborCase, adjust func(*harbor)) (u harborUndo) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarbor(nodes, len(d.own)/2, d, c)
+		if adjust != nil {
+			adjust(h)
+		}
+		u.plan = h.trace(t, harborHistory)
+		// The real pass adopts the plan's spans, and has the live changes since the cut before it, and the reverts.
+		u.started = h.trace(t, hlc.Timestamp(harborHistory+harborRate*(h.now()+h.review)+float64(d.targets)))
+	})
+	t.Logf("%4d nodes %4d groups, %-14s %v", nodes, len(d.own)/2, c.name, u)
+	return u
+}
+
+// atFullSize is for tests of simulated time alone, to which the race detector adds nothing.
+func atFullSize(t *testing.T) {
+	if slow.Test(t); testing.Short() {
+		t.Skip("TestASmallUndoOutlastsHarborsFaults runs the same code")
+	}
+}
+
+func printHarborsUndos(t *testing.T) {
+	for _, size := range [][2]int{{30, 60}, {72, 144}, {200, 1024}, {1000, 1024}} {
+		if *harborNodes != 0 && *harborNodes != size[0] {
+			continue
+		}
+		d := newDamage(size[1], harborTargets)
+		for _, c := range harborCases {
+			if *harborOnly == "" || *harborOnly == c.name {
+				modelUndo(t, size[0], d, c, func(h *harbor) { h.seed = rand.Uint64() | 1 })
+			}
 		}
 	}
 }
 
 func TestHarborsUndo(t *testing.T) {
-	slow.Test(t)
-	sizes := [][2]int{{72, 144}}
-	if *harborRuns {
-		sizes = [][2]int{{30, 60}, {72, 144}, {200, 1024}, {1000, 1024}}
+	if atFullSize(t); *harborRuns {
+		printHarborsUndos(t)
+		return
 	}
-	synctest.Test(t, func(t *testing.T) {
-		for _, size := range sizes {
-			if *harborNodes != 0 && *harborNodes != size[0] {
-				continue
+	t.Parallel()
+	d := newDamage(144, harborTargets)
+	calm := modelUndo(t, 72, d, harborCases[0], nil)
+	for _, c := range harborCases {
+		t.Run(c.name, func(t *testing.T) {
+			u, calm, all := calm, calm.seconds(), len(d.shard)-1
+			if beside(t); c != harborCases[0] {
+				u = modelUndo(t, 72, d, c, nil)
 			}
-			d, calm := newDamage(size[1]), 0.0
-			for _, c := range harborCases {
-				if *harborOnly != "" && *harborOnly != c.name {
-					continue
-				}
-				plan, started := newHarbor(size[0], size[1], d, c).undo(t)
-				took := plan.seconds + started.seconds
-				if calm == 0 {
-					calm = took
-				}
-				row := fmt.Sprintf("%4d nodes %4d groups, %-14s %6.1f s | plan: %v | real: %v", size[0], size[1], c.name, took, plan, started)
-				t.Log(row)
-				if all := len(d.shard) - 1; !*harborRuns && (plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 3*calm && c.handover || took > 120) {
-					t.Errorf("%s, finding %d of %d versions; calm, it took %.1f s", row, plan.found, all, calm)
-				}
-				if !*harborRuns && *harborOnly == "" && c.wholeNode && !c.cold {
-					requireTwiceCalm(t, size, d, c, calm)
-				}
+			if plan, took := u.plan, u.seconds(); plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 3*calm && c.handover || took > 120 {
+				t.Errorf("%v, finding %d of %d versions; calm, it took %.1f s", u, plan.found, all, calm)
 			}
+		})
+		// The losses begin at other moments too, as one more or less moves a run by five seconds.
+		for first := c.lossEvery; first > 0 && c.wholeNode && !c.cold; first -= 0.25 {
+			t.Run(fmt.Sprintf("%s from %.2f s", c.name, first), func(t *testing.T) {
+				beside(t)
+				if u := modelUndo(t, 72, d, c, func(h *harbor) { h.nextLoss = first }); u.seconds() > 2*calm.seconds() {
+					t.Errorf("it took %.2f s, and calm %.2f", u.seconds(), calm.seconds())
+				}
+			})
 		}
-	})
+	}
+}
+
+// With a hundredth of the damage, the faults come at once. The driver's own post runs the calls side by side, and the agenda repeats them exactly.
+func TestASmallUndoOutlastsHarborsFaults(t *testing.T) {
+	const nodes, soon = 12, 0.03
+	d := newDamage(2*nodes, harborTargets/100)
+	for _, c := range harborCases {
+		t.Run(c.name, func(t *testing.T) {
+			c.driverLostAt, c.splitAt, c.zoneCutAt = min(c.driverLostAt, soon), min(c.splitAt, soon), min(c.zoneCutAt, soon)
+			var undos []harborUndo
+			for _, newPost := range []func(context.Context, Cluster) post{newAgenda, newAgenda, newCalls} {
+				u := modelUndo(t, nodes, d, c, func(h *harbor) { h.newPost, h.nextLoss = newPost, soon })
+				if all, faulty := len(d.shard)-1, c.lossEvery+c.driverLostAt+c.splitAt+c.zoneCutAt > 0; u.plan.windows > 0 || u.plan.found < all || u.plan.losses > 0 != faulty {
+					t.Errorf("%v, finding %d of %d versions after %d losses", u, u.plan.found, all, u.plan.losses)
+				}
+				undos = append(undos, u)
+			}
+			if undos[0] != undos[1] {
+				t.Errorf("the model gave %#v, and then %#v", undos[0], undos[1])
+			}
+		})
+	}
 }

@@ -83,6 +83,7 @@ func (k *madeUpKey) readBy(s change.Scan, places fieldrange.Range) hlc.Timestamp
 }
 
 func TestAJoinFindsEachScansFirstTaintedKey(t *testing.T) {
+	beside(t)
 	// Half the scans are lookups. The last two seeds have enough for several stretches.
 	for seed := range uint64(42) {
 		rng := rand.New(rand.NewPCG(seed, 7))

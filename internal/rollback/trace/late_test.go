@@ -67,12 +67,14 @@ func newLaggingModel(seed uint64, events int) *model {
 
 func TestAScanReadsWhatWasCommittedByItsMoment(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	t.Run("windows", func(t *testing.T) { traceEach(t, 60, 0, newLaggingModel) })
 	t.Run("searches", func(t *testing.T) { traceEach(t, 60, plenty, newLaggingModel) })
 }
 
 // Each change that follows its key's decision is read as a late one, from just before that decision.
 func TestALateChangeIsShownWithoutTheDecisionBeforeIt(t *testing.T) {
+	beside(t)
 	met := map[Kind]bool{}
 	for seed := uint64(3); seed < 8000; seed += 4 { // these have every kind
 		m := newModel(seed, 60)

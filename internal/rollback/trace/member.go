@@ -26,8 +26,8 @@ type member struct {
 	pushedAt, askedAt time.Time
 	failures          int
 
-	// standsIn says that it looks only for the readers of news.
-	standsIn bool
+	// standsIn says that it looks only for the readers of news, and early that it began before all the shares were known.
+	standsIn, early bool
 	// digest stands for the entries that it has heard, until it has been sent.
 	digest *pb.News
 	// rejoined says that it has taken another's place, and so may name what the log has, which known then has.
@@ -83,6 +83,9 @@ func (p *party) push(m *member, req *pb.StepRequest) {
 // pushRound has a member hear the next entries, if there are any.
 func (p *party) pushRound(m *member) {
 	req, run := &pb.StepRequest{}, p.log.run(m.heard, p.room()*mentionBytes)
+	if m.heard == 0 && m.more && !m.rejoined && p.mayStandIn() && !p.flooded() { // once it has named all of its share, its next leader can stand in
+		run = nil
+	}
 	if p.groups.Format.Has(format.HeldNews) {
 		req.Allowance = p.share()
 		for i, e := range run {

@@ -19,8 +19,8 @@ import (
 //
 // A group that has lost the search, or the child of one that was split, searches its own share and reads the log, while the others go on.
 // Of the entries that its group has heard before, it is told only the mentions that had readers there.
-// But on a cold node that may take longer than it takes for the next leader to change, and the log would then be long in ending. So once all
-// shares are known, a new leader only stands in: it hears what its group has missed, and searches its own share once the log is finished.
+// But on a cold node that may take longer than it takes for the next leader to change, and the log would then be long in ending. So once its
+// share is known, a new leader only stands in: it hears what its group has missed, and searches its own share once the log is finished, or sooner if it has time.
 //
 // Invariant: no group closes unless it, and some leader of every other, has heard all of the log that bears on it, and those have between them named exactly
 // the log. The result is therefore that of a search in which nothing was lost.
@@ -169,6 +169,9 @@ func (p *party) plan(mustSave func() bool) error {
 			return err
 		}
 		named, atRest = p.survey()
+	}
+	if err := p.begin(p.haveTimeForShares(), false); err != nil {
+		return err
 	}
 	heard, lagging := len(p.log.entries), 0
 	for _, m := range p.members {

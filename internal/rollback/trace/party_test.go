@@ -245,6 +245,7 @@ func TestAGroupThatFindsOtherTaintDoesNotRejoin(t *testing.T) {
 }
 
 func TestASearchEndsWhenAGroupsLeadersNeverCatchUp(t *testing.T) {
+	beside(t)
 	inBothFormats(t, func(t *testing.T, f format.Number) {
 		w, e := searchedChain(f, false, func(g *group, req *pb.StepRequest) {
 			if g.id == 1 && g.world.calls > 80 && req.GetDo() == pb.StepRequest_ROUND && g.part != nil && g.part.search() != nil {
@@ -277,6 +278,7 @@ func TestALogWithNoRoomStillEndsTheSearch(t *testing.T) {
 // Groups are slow, lose their leaders and are split, calls fail, and drivers are replaced.
 func TestSearchesInTheNewestFormatMatchTheModels(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	for name, newModel := range map[string]func(seed uint64, events int) *model{
 		"reads":   newModel,
 		"scans":   func(seed uint64, events int) *model { return newScanningModel(seed, events, 50) },
@@ -309,6 +311,7 @@ func TestSearchesInTheNewestFormatMatchTheModels(t *testing.T) {
 }
 
 func TestLeadersThatStandInGiveTheOraclesSpans(t *testing.T) {
+	beside(t)
 	var log strings.Builder
 	standIns := 0
 	for seed := range seeds(200) {
@@ -343,6 +346,7 @@ func TestLeadersThatStandInGiveTheOraclesSpans(t *testing.T) {
 
 // A group that kept its search names versions whose causes the new log lacks, so its next leader catches up without having named them.
 func TestLeadersThatFollowAKeptSearchAreNotTakenToFindOtherTaint(t *testing.T) {
+	beside(t)
 	var log strings.Builder
 	for seed := range seeds(100) {
 		w := chainWorld(chainHops, false)
@@ -419,6 +423,7 @@ func (u unhurried) Call(ctx context.Context, reqs Requests) (replies Replies, er
 }
 
 func TestReplaysBesideGroupsAtWorkGiveTheOraclesSpans(t *testing.T) {
+	beside(t)
 	for seed := range seeds(100) {
 		oracle, _, end := sparseWorld(seed)
 		w, _, _ := sparseWorld(seed)
@@ -432,5 +437,48 @@ func TestReplaysBesideGroupsAtWorkGiveTheOraclesSpans(t *testing.T) {
 		if got, want := traced(t, w, end), swept(t, oracle, end); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: got\n%v, want\n%v", seed, got, want)
 		}
+	}
+}
+
+// The last group is slow over its share, and is the only one with scans. The first loses its leader meanwhile.
+func TestAnEarlyLeaderStandsInAndThenUsesTheWaitForItsShare(t *testing.T) {
+	const slowCalls = 60
+	tried := 0
+	for seed := range uint64(30) {
+		oracle, _, end := sparseWorld(seed)
+		w, _, _ := sparseWorld(seed)
+		first, last := w.groups[0], len(w.groups)-1
+		for _, g := range slices.Concat(w.groups[:last], oracle.groups[:last]) {
+			for _, e := range g.entries {
+				e.Scans = nil
+			}
+		}
+		var onlyReaders []bool
+		w.length, w.format, w.fewScans = plenty, format.Newest, int(seed/2%2)*plenty
+		w.intercept = func(g *group, req *pb.StepRequest) {
+			if g == first && req.GetDo() == pb.StepRequest_SEARCH && w.calls < slowCalls {
+				onlyReaders = append(onlyReaders, req.GetOnlyReaders())
+			} else if g == first && len(req.GetNews()) > 0 && len(onlyReaders) == 1 && w.calls < slowCalls/2 {
+				g.lose()
+			}
+		}
+		d := w.driver(t)
+		d.Cluster = &stalling{world: w, stalls: func(g cluster.GroupID, req *pb.StepRequest) bool {
+			return g == w.groups[last].id && req.GetDo() == pb.StepRequest_SEARCH && w.calls < slowCalls
+		}}
+		if err := d.Advance(t.Context(), end, true, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		if len(onlyReaders) > 1 {
+			if tried++; !slices.Equal(onlyReaders, []bool{false, true, false}) {
+				t.Errorf("seed %d: whether its leaders stood in: %v", seed, onlyReaders)
+			}
+		}
+		if got, want := traced(t, w, end), swept(t, oracle, end); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: got\n%v, want\n%v", seed, got, want)
+		}
+	}
+	if tried < 10 {
+		t.Errorf("only %d searches lost a leader", tried)
 	}
 }

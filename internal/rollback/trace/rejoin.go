@@ -60,11 +60,9 @@ func (p *party) rejoin(groups []cluster.GroupID) error {
 	if len(groups) == 0 {
 		return nil
 	}
-	// A group judges scans by all of its taint. And while any has yet to search its share, the log is far from its end.
-	mayStandIn := !p.closing && p.log.scans.isEmpty() && p.groups.Format.Has(format.StandIns) && len(p.shares) >= len(p.members)
 	var standIns, others []cluster.GroupID
 	for _, g := range groups {
-		if last := p.members[g]; mayStandIn && last != nil && last.past != nil {
+		if last := p.members[g]; p.mayStandIn() && last != nil && last.past != nil {
 			standIns = append(standIns, g)
 		} else {
 			others = append(others, g)
@@ -74,11 +72,46 @@ func (p *party) rejoin(groups []cluster.GroupID) error {
 	return cmp.Or(p.begin(standIns, true), p.begin(others, false))
 }
 
+// mayStandIn is false once there are scans, as a group judges those by all of its taint. One that already stands in
+// is never asked to: they are first sent when the log is at rest, and plan replaces it before that.
+func (p *party) mayStandIn() bool {
+	return !p.closing && p.log.scans.isEmpty() && p.groups.Format.Has(format.StandIns)
+}
+
+// awaitsShares reports whether some group has yet to search its share, so that the log is far from its end.
+func (p *party) awaitsShares() bool { return len(p.shares) < len(p.members) }
+
+// A group hears of about 32 versions in the time that it takes to find one. A new leader is taken to be half as quick.
+const heardPerFound = 64
+
+// haveTimeForShares returns the early stand-ins that have caught up, and can search their own shares before the log could end anyway.
+// A cold one catches up too late for that, and so keeps no other group from closing. See journal/digests-for-new-leaders.md.
+func (p *party) haveTimeForShares() []cluster.GroupID {
+	idle := slices.DeleteFunc(p.standIns(), func(g cluster.GroupID) bool {
+		m := p.members[g]
+		return !m.early || !m.rests() || m.heard < len(p.log.entries)
+	})
+	if len(idle) == 0 || p.awaitsShares() {
+		return idle
+	}
+	from, unheard := len(p.log.entries), int64(0)
+	for _, m := range p.members {
+		if !m.rejoined {
+			from = min(from, m.from)
+		}
+	}
+	for _, e := range p.log.entries[max(from, p.log.forgotten):] {
+		unheard += int64(e.mentions)
+	}
+	return slices.DeleteFunc(idle, func(g cluster.GroupID) bool { return p.members[g].found*heardPerFound >= unheard })
+}
+
 // begin has some groups start afresh.
 func (p *party) begin(groups []cluster.GroupID, standsIn bool) error {
 	for _, g := range groups {
 		m := newMember()
 		m.standsIn, m.rejoined, m.attempts, m.horizon = standsIn, true, 1, len(p.log.entries)
+		m.early = p.awaitsShares()
 		if last := p.members[g]; last != nil {
 			m.attempts, m.past, m.found, p.wasted = last.attempts+1, last.past, last.found, p.wasted+last.cost
 		}

@@ -92,6 +92,7 @@ func newRepairingModel(seed uint64, events int) *model {
 }
 
 func TestARepairIsTaintedByWhatItsCallDidNotPutRight(t *testing.T) {
+	beside(t)
 	t.Run("windows", func(t *testing.T) { traceEach(t, 60, 0, newRepairingModel) })
 	t.Run("searches", func(t *testing.T) { traceEach(t, 60, plenty, newRepairingModel) })
 }

@@ -14,6 +14,7 @@ import (
 
 func TestSearchMatchesModel(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	t.Run("no scans", func(t *testing.T) { traceModels(t, 300, 0, plenty) })
 	t.Run("scans", func(t *testing.T) { traceModels(t, 300, 30, plenty) })
 	t.Run("giving up", func(t *testing.T) { traceModels(t, 200, 5, 12_000) })
@@ -71,6 +72,7 @@ var lengths = []int64{0, plenty, 12_000}
 
 func TestPlansAndAdoptedPlansGiveTheOraclesSpans(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	for seed := range seeds(300) {
 		oracle, cut, end := sparseWorld(seed)
 		want := swept(t, oracle, end)
@@ -102,6 +104,7 @@ func TestPlansAndAdoptedPlansGiveTheOraclesSpans(t *testing.T) {
 // Before each request in turn, a group gets a new leader, or is divided, or is sent an old request again, or the driver is replaced.
 func TestAFaultInAnyPhaseOfAStepChangesNothing(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	phases := map[string]int{}
 	for seed := range seeds(12) {
 		oracle, _, end := sparseWorld(seed)

@@ -85,6 +85,7 @@ func finishedModel(seed uint64) (m *model, ended hlc.Timestamp) {
 
 // Failed steps leave some groups ahead of the driver when a range is checked.
 func TestATraceThatSkipsUntouchedRangesIsTheSweeps(t *testing.T) {
+	beside(t)
 	var skipped, taken int
 	for seed := range seeds(900) {
 		rng := rand.New(rand.NewPCG(seed, 7))

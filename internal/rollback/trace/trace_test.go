@@ -26,6 +26,16 @@ func seeds(n uint64) uint64 {
 	return n
 }
 
+// atWork leaves most cores to other packages' tests, whose clusters keep real time.
+var atWork = make(chan struct{}, 3)
+
+// beside runs a long test beside a few others.
+func beside(t *testing.T) {
+	t.Parallel()
+	atWork <- struct{}{}
+	t.Cleanup(func() { <-atWork })
+}
+
 func checkMarks(t *testing.T, w *world, asOf hlc.Timestamp) {
 	t.Helper()
 	want := map[string]bool{}
@@ -103,11 +113,13 @@ func checkDetail(t *testing.T, m *model, want finding, asOf hlc.Timestamp) {
 // Whatever the memory, the batches, the failures and the restarts, the answers are the model's.
 func TestWindowsMatchModel(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	traceModels(t, 600, 0, 0)
 }
 
 func TestWindowsMatchModelWithScans(t *testing.T) {
 	slow.Test(t)
+	beside(t)
 	t.Run("few", func(t *testing.T) { traceModels(t, 200, 5, 0) })
 	t.Run("many", func(t *testing.T) { traceModels(t, 400, 70, 0) })
 }
@@ -184,6 +196,7 @@ func TestHotKeyIsTwoSpans(t *testing.T) {
 
 // Enough keys for many blocks and for the radix sort, with long shared prefixes, in packs that overlap.
 func TestPacksReadLikeLooseRows(t *testing.T) {
+	beside(t)
 	rng := rand.New(rand.NewPCG(1, 3))
 	const end = 30_000
 	packs, plain := newWorld(3, 500, 0), newWorld(3, 500, 0)
@@ -226,6 +239,7 @@ func TestPacksReadLikeLooseRows(t *testing.T) {
 
 // With room for a few of the keys, they are read back both one at a time and in passes over the rows.
 func TestLittleMemoryChangesNothing(t *testing.T) {
+	beside(t)
 	for _, windowEvents := range []int{4, 400} {
 		const end = 8000
 		ample, tight := newWorld(2, plenty, 0), newWorld(2, windowEvents, 0)

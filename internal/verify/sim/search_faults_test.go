@@ -103,10 +103,12 @@ func (s *scenario) writeChain(hops int) (derived []string) {
 
 var searchLine = regexp.MustCompile(`way=search .* turns=(\d+) .* rejoined=(\d+) `)
 
-// firstEndedSearch reads the drivers' logs.
+// firstEndedSearch reads the drivers' logs. A search has also come to its end if its driver was replaced while the groups closed.
+// What follows then is in journal/bugs/driver-lost-amid-close-repeats-search.md.
 func (s *scenario) firstEndedSearch() (turns, rejoined int) {
 	for line := range strings.Lines(s.diary.String()) {
-		if found := searchLine.FindStringSubmatch(line); found != nil && !strings.Contains(line, "ended_by") {
+		amidClose := strings.Contains(line, `ended_by="context canceled"`) && strings.Contains(line, " closing_from=") && !strings.Contains(line, " closing_from=0s")
+		if found := searchLine.FindStringSubmatch(line); found != nil && (amidClose || !strings.Contains(line, "ended_by")) {
 			turns, _ = strconv.Atoi(found[1])
 			rejoined, _ = strconv.Atoi(found[2])
 			break

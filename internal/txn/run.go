@@ -166,6 +166,7 @@ func (r *run) attempt(ctx context.Context, parts []part) (Result, error) {
 		Kind: r.name, Id: max(rand.Uint64(), 1), Began: uint64(r.router.Clock().Now()), Anchor: r.anchor.Key,
 		PatienceMs: uint32(patience.Milliseconds()), Header: r.Header, Coordinator: uint32(r.host.Self),
 	}
+	defer r.attempts.begin(a.Id)()
 	var verdict *txnpb.Verdict
 	vote, locked, err := r.prepare(a, parts[1:])
 	if err == nil {

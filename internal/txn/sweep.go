@@ -24,15 +24,18 @@ type sweeper struct {
 	group cluster.GroupID
 	// underWay has each errand until it has ended.
 	underWay sync.Map
+	// ended has each coordinator's last answer about its attempts, sorted.
+	ended sync.Map
 }
 
-// errand is an inquiry about an attempt, through a node unless that is zero. With no attempt it is a ping of the node.
+// errand is an inquiry about an attempt, through a node unless that is zero. With no attempt it asks the node which of its own have ended.
 type errand struct {
 	attempt uint64
 	node    cluster.NodeID
 }
 
 // sweep runs for as long as r leads. After any failure it finds the lock again.
+// A lock is left alone for more than the usual time only while its coordinator can be reached, and is still making the attempt.
 func (h *Hub) sweep(ctx context.Context, r *replica.Replica) {
 	keeper, err := r.Locks()
 	if err != nil {
@@ -40,13 +43,24 @@ func (h *Hub) sweep(ctx context.Context, r *replica.Replica) {
 	}
 	s := &sweeper{Hub: h, group: r.ID()}
 	for keeper.AwaitAny(ctx) && wait.Sleep(ctx, sweepEvery) {
+		old := map[cluster.NodeID][]uint64{}
 		for l, age := range keeper.OlderThan(usualPatience) {
 			a, err := attemptOf(l)
 			if err != nil || h.kinds[a.Kind] == nil {
 				continue
 			}
-			patience := s.patienceFor(ctx, a)
+			patience := time.Duration(a.PatienceMs) * time.Millisecond
+			// After a restore, the lock may name a node that the cluster does not have.
+			node := cluster.NodeID(a.Coordinator)
+			if node != 0 && int(node) <= len(h.router.Layout().Nodes) {
+				if old[node] = append(old[node], a.Id); s.isLost(node) {
+					patience = usualPatience
+				}
+			}
 			keeper.Prolong(a.Id, h.host.Peers.Stretch(patience-usualPatience, attemptRounds))
+			if s.hasEnded(node, a.Id) {
+				patience = usualPatience
+			}
 			if age >= patience {
 				s.inquire(a, 0)
 			}
@@ -56,19 +70,31 @@ func (h *Hub) sweep(ctx context.Context, r *replica.Replica) {
 				}
 			}
 		}
+		for node, ids := range old {
+			s.askWhichEnded(ctx, node, ids)
+		}
 	}
 }
 
-// patienceFor returns how long to leave an attempt's lock alone. Only a coordinator that can be reached gets more than the usual time.
-func (s *sweeper) patienceFor(ctx context.Context, a *txnpb.Attempt) time.Duration {
-	// After a restore, the lock may name a node that the cluster does not have.
-	if id, peers := cluster.NodeID(a.Coordinator), s.host.Peers; id != 0 && id != s.host.Self && int(id) <= len(s.router.Layout().Nodes) && !peers.Running(id) {
-		s.start(errand{node: id}, func() { _ = peers.Ping(ctx, id) }) // with no link to a node, only a call shows how it is
-		if peers.Unreachable(id) {
-			return usualPatience
+// isLost reports whether a coordinator cannot be reached. With no link to it, that goes by the last call.
+func (s *sweeper) isLost(node cluster.NodeID) bool {
+	return node != s.host.Self && !s.host.Peers.Running(node) && s.host.Peers.Unreachable(node)
+}
+
+func (s *sweeper) askWhichEnded(ctx context.Context, node cluster.NodeID, ids []uint64) {
+	s.start(errand{node: node}, func() {
+		if ended, err := s.endedOn(ctx, node, ids); err == nil {
+			slices.Sort(ended)
+			s.ended.Store(node, ended)
 		}
-	}
-	return time.Duration(a.PatienceMs) * time.Millisecond
+	})
+}
+
+func (s *sweeper) hasEnded(node cluster.NodeID, attempt uint64) bool {
+	answer, _ := s.ended.Load(node)
+	ended, _ := answer.([]uint64)
+	_, found := slices.BinarySearch(ended, attempt)
+	return found
 }
 
 // relaysFor returns the other nodes of both groups. Each leader reaches most of its own.

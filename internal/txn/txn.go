@@ -91,6 +91,8 @@ type Hub struct {
 	ctx  context.Context
 	stop context.CancelFunc
 	work wait.Group
+
+	attempts attempts
 }
 
 // NewHub registers the node's handlers. Close must be called before the store is closed.
@@ -100,6 +102,7 @@ func NewHub(rt *route.Router, host *replica.Host) *Hub {
 	// A decision is sent once. If a repeat found a key busy, the locks would be freed while the first copy could still commit.
 	h.steps = route.Register(rt, "txn.Steps", route.Leader|route.Once, h.serveSteps).Divided().Brief(func(*txnpb.Steps) bool { return true })
 	h.await = route.Register(rt, "txn.Await", route.Leader, h.serveAwait).Divided()
+	txnpb.RegisterCoordinatorsServer(host.Peers.Services(), &h.attempts)
 	host.OnLead(h.sweep)
 	return h
 }

@@ -763,6 +763,50 @@ func (x *Waited) GetFree() bool {
 	return false
 }
 
+type AttemptIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptIDs) Reset() {
+	*x = AttemptIDs{}
+	mi := &file_internal_txn_txnpb_txn_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptIDs) ProtoMessage() {}
+
+func (x *AttemptIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txnpb_txn_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptIDs.ProtoReflect.Descriptor instead.
+func (*AttemptIDs) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txnpb_txn_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AttemptIDs) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_internal_txn_txnpb_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
@@ -817,7 +861,10 @@ const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.recant.txn.AnswerR\aanswers\"\x1c\n" +
 	"\x06Waited\x12\x12\n" +
-	"\x04free\x18\x01 \x01(\bR\x04free*R\n" +
+	"\x04free\x18\x01 \x01(\bR\x04free\"\x1e\n" +
+	"\n" +
+	"AttemptIDs\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids*R\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -825,7 +872,9 @@ const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
 	"\tOP_DECIDE\x10\x02\x12\r\n" +
 	"\tOP_FINISH\x10\x03\x12\n" +
 	"\n" +
-	"\x06OP_ASK\x10\x04B4Z2github.com/harbor-mutual/recant/internal/txn/txnpbb\x06proto3"
+	"\x06OP_ASK\x10\x042G\n" +
+	"\fCoordinators\x127\n" +
+	"\x05Ended\x12\x16.recant.txn.AttemptIDs\x1a\x16.recant.txn.AttemptIDsB4Z2github.com/harbor-mutual/recant/internal/txn/txnpbb\x06proto3"
 
 var (
 	file_internal_txn_txnpb_txn_proto_rawDescOnce sync.Once
@@ -840,7 +889,7 @@ func file_internal_txn_txnpb_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txnpb_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_txn_txnpb_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_txn_txnpb_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_txn_txnpb_txn_proto_goTypes = []any{
 	(Op)(0),                // 0: recant.txn.Op
 	(*Member)(nil),         // 1: recant.txn.Member
@@ -853,27 +902,30 @@ var file_internal_txn_txnpb_txn_proto_goTypes = []any{
 	(*Answer)(nil),         // 8: recant.txn.Answer
 	(*Answers)(nil),        // 9: recant.txn.Answers
 	(*Waited)(nil),         // 10: recant.txn.Waited
-	(*recantpb.Error)(nil), // 11: recant.v1.Error
-	(*recantpb.Ref)(nil),   // 12: recant.v1.Ref
+	(*AttemptIDs)(nil),     // 11: recant.txn.AttemptIDs
+	(*recantpb.Error)(nil), // 12: recant.v1.Error
+	(*recantpb.Ref)(nil),   // 13: recant.v1.Ref
 }
 var file_internal_txn_txnpb_txn_proto_depIdxs = []int32{
 	1,  // 0: recant.txn.Want.members:type_name -> recant.txn.Member
-	11, // 1: recant.txn.Vote.refusal:type_name -> recant.v1.Error
-	12, // 2: recant.txn.Vote.reads:type_name -> recant.v1.Ref
-	12, // 3: recant.txn.Verdict.reads:type_name -> recant.v1.Ref
-	11, // 4: recant.txn.Verdict.refusal:type_name -> recant.v1.Error
+	12, // 1: recant.txn.Vote.refusal:type_name -> recant.v1.Error
+	13, // 2: recant.txn.Vote.reads:type_name -> recant.v1.Ref
+	13, // 3: recant.txn.Verdict.reads:type_name -> recant.v1.Ref
+	12, // 4: recant.txn.Verdict.refusal:type_name -> recant.v1.Error
 	0,  // 5: recant.txn.Step.op:type_name -> recant.txn.Op
 	2,  // 6: recant.txn.Step.attempt:type_name -> recant.txn.Attempt
 	3,  // 7: recant.txn.Step.want:type_name -> recant.txn.Want
 	4,  // 8: recant.txn.Step.vote:type_name -> recant.txn.Vote
 	5,  // 9: recant.txn.Step.verdict:type_name -> recant.txn.Verdict
 	6,  // 10: recant.txn.Steps.steps:type_name -> recant.txn.Step
-	11, // 11: recant.txn.Answer.error:type_name -> recant.v1.Error
+	12, // 11: recant.txn.Answer.error:type_name -> recant.v1.Error
 	4,  // 12: recant.txn.Answer.vote:type_name -> recant.txn.Vote
 	5,  // 13: recant.txn.Answer.verdict:type_name -> recant.txn.Verdict
 	8,  // 14: recant.txn.Answers.answers:type_name -> recant.txn.Answer
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
+	11, // 15: recant.txn.Coordinators.Ended:input_type -> recant.txn.AttemptIDs
+	11, // 16: recant.txn.Coordinators.Ended:output_type -> recant.txn.AttemptIDs
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -890,9 +942,9 @@ func file_internal_txn_txnpb_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txnpb_txn_proto_rawDesc), len(file_internal_txn_txnpb_txn_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_internal_txn_txnpb_txn_proto_goTypes,
 		DependencyIndexes: file_internal_txn_txnpb_txn_proto_depIdxs,

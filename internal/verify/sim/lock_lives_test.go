@@ -37,7 +37,6 @@ func (x *crossing) requireFreed() {
 		x.t.Fatalf("after %v, the read gave %v", took, err)
 	}
 	x.requireValue(x.decider, x.anchor, string(locked.Value))
-	x.coordinator.start()
 }
 
 func TestALockEndsThoughItsLeaderCannotReachTheDecider(t *testing.T) {
@@ -46,6 +45,7 @@ func TestALockEndsThoughItsLeaderCannotReachTheDecider(t *testing.T) {
 		defer x.cut(set(x.locker), set(x.decider))()
 		x.abandon()
 		x.requireFreed()
+		x.coordinator.start()
 	})
 }
 
@@ -54,6 +54,43 @@ func TestASlowCoordinatorsLocksEndSoonAfterItDies(t *testing.T) {
 		x.slowLinks(250*time.Millisecond, x.coordinator)
 		x.holdAt(prepared, 500*time.Millisecond)
 		x.abandon()
+		x.requireFreed()
+		x.coordinator.start()
+	})
+}
+
+// slowBystander makes the coordinator give its attempts about 7 s, though they need nothing of the slow node.
+func (x *crossing) slowBystander() (restore func()) {
+	slowed := x.except(x.locker, x.coordinator)[0]
+	slowed.disk.SetSyncTime(time.Second)
+	for range 6 {
+		mustCall(x.locker, api.Write, &recantpb.WriteRequest{Writes: settingAll("0", x.locked).Writes})
+		time.Sleep(500 * time.Millisecond)
+	}
+	return func() { slowed.disk.SetSyncTime(time.Millisecond) }
+}
+
+func TestALockEndsSoonThoughTheStepThatFreesItIsLost(t *testing.T) {
+	cross(t, func(x *crossing) {
+		defer x.slowBystander()()
+		defer x.network.Lengthen(x.coordinator.host, x.locker.host, 20*time.Millisecond)()
+		anchor := x.request.Writes[1]
+		anchor.Overwrite, anchor.IfVersion = false, x.acked[0].Version
+		if _, err := call(x.coordinator, api.Transact, x.request); err == nil {
+			t.Fatal("a transaction with a wrong version was not refused")
+		}
+		time.Sleep(5 * time.Millisecond)
+		x.network.Reset(x.coordinator.host, x.locker.host)
+		x.requireFreed()
+	})
+}
+
+func TestALockEndsSoonThoughItsCoordinatorIsBackAtOnce(t *testing.T) {
+	cross(t, func(x *crossing) {
+		defer x.slowBystander()()
+		x.holdAt(prepared, 500*time.Millisecond)
+		x.abandon()
+		x.coordinator.start()
 		x.requireFreed()
 	})
 }

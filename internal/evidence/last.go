@@ -48,7 +48,11 @@ func (n *Notary) remember(ctx context.Context, g cluster.GroupID, chain Chain) {
 	}
 }
 
-func serveLast(_ context.Context, r *replica.Replica, _ *evidencepb.Spans) (*evidencepb.Spans, error) {
+// serveLast confirms first, as a leader that has just been elected may have yet to apply the row.
+func serveLast(ctx context.Context, r *replica.Replica, _ *evidencepb.Spans) (*evidencepb.Spans, error) {
+	if _, err := r.Confirm(ctx); err != nil {
+		return nil, err
+	}
 	row, err := r.Store().Row(store.Signed, spansRow)
 	return &evidencepb.Spans{Json: row}, err
 }

@@ -46,3 +46,33 @@ func TestACheckpointOnFullDisksSparesTheNextTheArchive(t *testing.T) {
 		vault.Set(archivetest.Sound)
 	})
 }
+
+// The leader dies before its followers know that the first checkpoint's row has committed. The next is elected with that row unapplied.
+func TestACheckpointAmidAnElectionBuildsOnTheLast(t *testing.T) {
+	sh := archiveShape()
+	sh.groups = 1
+	runScenario(t, sh, func(s *scenario) {
+		checkpoint := func(via *machine) error {
+			_, err := callService(via, recantpb.NewEvidenceClient, recantpb.EvidenceClient.CreateCheckpoint, &recantpb.CreateCheckpointRequest{})
+			return err
+		}
+		vault := s.age(30 * time.Second)
+		leader, others := s.roles()
+		for _, m := range others {
+			defer s.network.Lengthen(leader.host, m.host, 5*time.Millisecond)()
+			m.disk.SetSyncTime(50 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		s.must(checkpoint(leader))
+		leader.killAtOnce()
+		for _, m := range others {
+			s.network.Reset(leader.host, m.host)
+		}
+		vault.Set(archivetest.Down)
+		if err := checkpoint(others[0]); err != nil {
+			t.Error(err)
+		}
+		vault.Set(archivetest.Sound)
+		leader.start()
+	})
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -76,6 +78,37 @@ func TestANodeIsNotReadyWhileASplitsParentHasNoLeader(t *testing.T) {
 		}
 		lost.start()
 		s.await(func() error { return requireHealth(grpc_health_v1.HealthCheckResponse_SERVING) })
+	})
+}
+
+// Only the last step of making the heirs is held, which gives their folders their names. The log, and all else on the disks, is quick.
+func TestASaveDoesNotWaitForASplitsFiles(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		s.write(s.machines[0], 20)
+		held, released := make(chan struct{}), make(chan struct{})
+		hold := sync.OnceFunc(func() { close(held) })
+		for _, m := range s.machines {
+			m.disk.Trap(func(op simdisk.Op) error {
+				if op.Kind == simdisk.Name && (op.Path == dataDir+"/store/history/1" || op.Path == dataDir+"/store/history/2") {
+					hold()
+					<-released
+				}
+				return nil
+			})
+		}
+		s.splitInto(2)
+		<-held
+		saved := make(chan error, 1)
+		go func() { _, err := s.tryWrite(s.machines[0]); saved <- err }()
+		time.Sleep(time.Second)
+		var waits error
+		if len(saved) == 0 {
+			waits = errors.New("a save has waited 1 s for the heirs' files")
+		}
+		close(released)
+		s.must(<-saved)
+		knownbug.Shows(t, "saves-wait-for-a-split", waits)
+		s.awaitGroups(2)
 	})
 }
 

@@ -55,7 +55,12 @@ const (
 // very act. Then it acts first, and reports success only once that is recorded.
 // among has the nodes that the act needs, and that could take a copy of the record.
 func recorded[Resp any](ctx context.Context, s *Service, c Caller, writes []*recantpb.Write, what string, among []cluster.NodeID, act func() (*Resp, error)) (*Resp, error) {
-	writes, err := s.recordWithin(ctx, c, writes, recordBeforeFor)
+	return recordedWithin(ctx, s, c, recordBeforeFor, writes, what, among, act)
+}
+
+// recordedWithin is recorded with a limit on the first try.
+func recordedWithin[Resp any](ctx context.Context, s *Service, c Caller, limit time.Duration, writes []*recantpb.Write, what string, among []cluster.NodeID, act func() (*Resp, error)) (*Resp, error) {
+	writes, err := s.recordWithin(ctx, c, writes, limit)
 	if err != nil && !isTransient(err) {
 		return nil, err
 	}

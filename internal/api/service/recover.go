@@ -15,7 +15,8 @@ import (
 )
 
 // serveWithin is how long a call waits for the shards to serve under a plan that has been committed.
-const serveWithin = 5 * time.Second
+// That takes about twenty syncs in a row, so slow nodes get serveStretches times the usual extra.
+const serveWithin, serveStretches = 5 * time.Second, 5
 
 // Recoveries is this node's part in them, and its way to the other nodes'.
 type Recoveries interface {
@@ -85,7 +86,7 @@ func (s *Service) applyPlan(ctx context.Context, c Caller, req *recantpb.Recover
 }
 
 func (s *Service) awaitService(ctx context.Context, c Caller) (token string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, serveWithin)
+	ctx, cancel := context.WithTimeout(ctx, serveWithin+serveStretches*s.deps.Recoveries.Stretch(0))
 	defer cancel()
 	return s.finishRecovery(ctx, c)
 }

@@ -49,7 +49,7 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		case len(resp.Nodes) == 0 && req.All:
 			return resp, nil
 		case len(resp.Nodes) == 0:
-			return s.recordVouch(ctx, c, req, resp, nil, func() error { return nil })
+			return s.recordVouch(ctx, c, req, resp, status, nil, func() error { return nil })
 		case refusal != nil:
 			return nil, refusal
 		case draft.Loses():
@@ -58,7 +58,7 @@ func (s *Service) Vouch(ctx context.Context, c Caller, req *recantpb.VouchReques
 		if resp.Risk = vouchRisk; describePlan(draft).Finalizes {
 			resp.Risk += " The upgrade is now finalized, so the last release cannot be put back."
 		}
-		return s.recordVouch(ctx, c, req, resp, s.peersIn(draft), func() error {
+		return s.recordVouch(ctx, c, req, resp, status, s.peersIn(draft), func() error {
 			if _, err := driver.Apply(ctx, draft); err != nil {
 				return err
 			}
@@ -108,7 +108,7 @@ func (s *Service) repeatVouch(ctx context.Context, c Caller, request uint64) (*r
 }
 
 // recordVouch puts the operator's word for each node on record, beside the recovery's own.
-func (s *Service) recordVouch(ctx context.Context, c Caller, req *recantpb.VouchRequest, resp *recantpb.VouchResponse, among []cluster.NodeID, act func() error) (*recantpb.VouchResponse, error) {
+func (s *Service) recordVouch(ctx context.Context, c Caller, req *recantpb.VouchRequest, resp *recantpb.VouchResponse, status *recantpb.StatusResponse, among []cluster.NodeID, act func() error) (*recantpb.VouchResponse, error) {
 	if !req.All {
 		resp.Nodes = append(resp.Nodes, req.Node)
 	}
@@ -118,7 +118,11 @@ func (s *Service) recordVouch(ctx context.Context, c Caller, req *recantpb.Vouch
 		w, _ := c.systemWrite(vouchKeyPrefix+node, map[string]string{"node": node}, req.Reason) // a node's name is valid text
 		writes = append(writes, w)
 	}
-	return recorded(ctx, s, c, writes, "the vouch for "+strings.Join(resp.Nodes, ", "), among, func() (*recantpb.VouchResponse, error) { return resp, act() })
+	limit := recordBeforeFor
+	if status.ShardsAvailable == 0 { // the first try can only find a refusal, and prolongs the outage
+		limit = recordRetryGap
+	}
+	return recordedWithin(ctx, s, c, limit, writes, "the vouch for "+strings.Join(resp.Nodes, ", "), among, func() (*recantpb.VouchResponse, error) { return resp, act() })
 }
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

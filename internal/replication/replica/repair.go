@@ -23,10 +23,14 @@ func (r *Replica) serving() *leadership {
 }
 
 // Repair is Update for the few bytes of a repair. It is refused neither for that wait, nor for want of room.
+// With no fn it is Confirm, which needs no sync.
 func (r *Replica) Repair(ctx context.Context, fn func(w *store.Writer) error) error {
 	l := r.lead.Load()
 	if l == nil {
 		return ErrNotLeader
+	}
+	if fn == nil {
+		return l.askToConfirm().Wait(ctx)
 	}
 	p, err := l.transact(ctx, Foreground, func(w *store.Writer) error {
 		w.Raise(r.host.Layout().LastRecovery().At)

@@ -214,10 +214,10 @@ func (s *Shards) HasGap(g cluster.GroupID) bool {
 	})
 }
 
-// reading commits an empty transaction first, which does what a Confirm would.
+// reading confirms the leader first. It commits nothing, as a repair makes dozens of reads in a row, and each would wait for the disks.
 func reading[Resp any](read func(*store.Group, *pb.Query) (Resp, error)) func(context.Context, *replica.Replica, *pb.Query) (Resp, error) {
 	return func(ctx context.Context, r *replica.Replica, q *pb.Query) (none Resp, err error) {
-		if err := r.Repair(ctx, func(*store.Writer) error { return nil }); err != nil {
+		if err := r.Repair(ctx, nil); err != nil {
 			return none, err
 		}
 		return read(r.Store(), q)

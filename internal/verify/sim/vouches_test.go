@@ -142,6 +142,28 @@ func TestOneVouchEndsAPowerCut(t *testing.T) {
 	}
 }
 
+// The repair after a recovery reads every group dozens of times in a row.
+func TestAVouchOnSlowDisksEndsWithinTenSeconds(t *testing.T) {
+	runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {
+		dead, others := s.powerCut()
+		time.Sleep(5 * time.Second)
+		for _, m := range others {
+			m.disk.SetSyncTime(200 * time.Millisecond)
+		}
+		began := time.Now()
+		_, err := call(others[0], patiently(api.Vouch), &recantpb.VouchRequest{All: true, Reason: "a power cut"})
+		if took := time.Since(began); err != nil || took > 10*time.Second {
+			t.Errorf("after %v, the vouch gave %v", took, err)
+		}
+		t.Logf("it took %v", time.Since(began))
+		for _, m := range others {
+			m.disk.SetSyncTime(time.Millisecond)
+		}
+		s.write(others[1], 1)
+		dead.start()
+	})
+}
+
 // The rebooted replicas were told of an entry that only the dead one has, so their first floor is out of reach.
 func TestOneVouchAlsoDropsFloorsThatNoDiskHolds(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {

@@ -276,3 +276,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A new token with its prefixes in another order lost what was typed](bugs/reordered-prefixes-lose-typing.md).
 - [`if_clean` kept places for any number of fields](bugs/places-kept-for-any-field.md).
 - [After splits, `stored_bytes` counts shared history once for each heir](bugs/stored-bytes-counts-shared-history.md).
+- [Saves wait while a split makes its heirs](bugs/saves-wait-for-a-split.md).

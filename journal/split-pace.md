@@ -64,4 +64,4 @@ The watcher and the traces' parts each scan the same spans again, at nearly the 
 Reads that are queued for look-ups when a term ends each read every index's checkpoint, which was 70% of the look-ups' time in one raced drill on three cores. [Sending them to the next leader](split-pace-former-leader.patch) was not kept:
 that test took 135, 234 and 261 s with it, and 91, 157 and 210 s without.
 
-What would close the gap, neither of which is built: a stored list of each index's open keys, so that a new leader need not scan all spans; and heirs that serve before their files and rows are durable.
+Every replica has since come to [keep the marks](kept-marks.md), which ends the last step. [The others remain](bugs/saves-wait-for-a-split.md).

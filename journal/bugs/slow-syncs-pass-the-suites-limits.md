@@ -18,14 +18,15 @@ Each came once, in five runs of the short forms beside builds and other tests, a
 
 ## The failover, which is a limit
 
-In `TestShortFormAcrossAGap`, a failover after a kill took 2.08 s, against a limit of 2. We had thought that it needs about four syncs in a row.
-But on a busy node each step first waits for the sync that is under way, and a pre-vote's answer waits for its group's records too.
+In `TestShortFormAcrossAGap`, a failover after a kill took 2.08 s, against a limit of 2. A failover is four steps in a row that wait for the log: the pre-vote, the vote, the term's first entry and the write.
+On a busy node each first waits for the sync that is under way, so that makes about eight.
 
-| Each sync, ms | Until every group has taken a write, in nine runs, s | In syncs |
-| --- | --- | --- |
-| 20 | 0.19 to 0.21 | 10 |
-| 70 | 0.74 to 1.00 | 11 to 14 |
-| 140 | 2.55 to 2.81 | 18 to 20 |
+| Each sync, ms | Until every group has taken a write, in six runs, s |
+| --- | --- |
+| 70 | 0.51 to 0.57 |
+| 140 | 1.01 to 1.11 |
+| 200 | 1.42 to 2.19 |
 
-In the two slowest runs that we read, no vote was split, and the last leader was elected after 2.1 s. Why the count of syncs rises was not traced.
+The first runs gave 2.6 to 2.8 s at 140 ms, which looked like a bug in elections. The simulation's log files are so small that each append began another, and synced twice.
+
 The promise needs the other nodes to be sound, and now says what that means for their disks. **So the suite can still miss this limit on a disk that others keep busy.**

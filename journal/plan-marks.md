@@ -15,6 +15,8 @@ The question was what happens between the start and the end.
 | Have the real pass take the marks over at its start | Its first save has to copy the plan's whole index, and the marks would flicker unless the two were swapped at one moment. Not built |
 | **Freeze the plan's marks, take each off by the row of its revert, and let the real pass add the rest** | Chosen. That row commits with the revert, so every replica follows it with no new message. The real pass is saved as it goes, but only for such a rollback |
 
+A checker saw gets show a revert with the mark, up to 0.1 s after it on overloaded cores, as applying never waits for that feed. Gets could look each marked record up, but snapshots and scans ask for values and marks apart. The manual now says "just after".
+
 Frozen marks missed other rollbacks' reverts, so [the real pass's rows now move them too](bugs/paused-plan-keeps-stale-marks.md).
 
 A replica's feed takes a plan's rows only while that plan marks, so other undos queue nothing more. The end is a row that is never taken back, so a late order to begin cannot undo it.

@@ -132,7 +132,7 @@ func TestEditDeclaresWhatItRead(t *testing.T) {
 		reads = append(reads, client.Ref{Key: read.Key, Version: client.Version(read.Version)})
 	}
 	slices.SortFunc(reads, func(x, y client.Ref) int { return int(x.Version - y.Version) })
-	if diff := cmp.Diff([]client.Ref{{"rate", rate}, {"discount", gone}, {"policy", policy}}, reads); diff != "" {
+	if diff := cmp.Diff([]client.Ref{{"never", recantpb.NeverExisted}, {"rate", rate}, {"discount", gone}, {"policy", policy}}, reads); diff != "" {
 		t.Error(diff)
 	}
 	if runs != 2 || len(changes) != 3 || changes[2].Run != "repricing" {

@@ -127,9 +127,7 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	}
 	// The version replaced is a read already.
 	reads := slices.DeleteFunc(slices.Clone(e.read.refs), func(r Ref) bool { return r == Ref{Key: key, Version: base} })
-	if e.Intent != nil {
-		reads = append(reads, e.read.neverExisted(func(other string) bool { return other == key })...)
-	}
+	reads = append(reads, e.read.neverExisted(func(other string) bool { return other == key || e.read.keys[other].saved })...)
 	w := Write{Op: op, Key: key, Value: value, IfVersion: base, Reads: reads, Scans: e.read.scans, Run: e.Run, Reason: e.Reason, Resolves: e.Resolves, IfClean: e.IfClean, Intent: e.Intent}
 	w.ReadSets = slices.Concat(e.read.sets, e.read.wholeReadOf(w))
 	version, err := e.send(w)

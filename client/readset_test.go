@@ -13,7 +13,7 @@ func TestGRPCGivesAReadSetOnlyWhenAsked(t *testing.T) {
 	t.Parallel()
 	_, c := startReal(t)
 	ctx, keys := t.Context(), []string{"k", "never"}
-	want := string(client.ReadSetOf(client.Record{Key: "k", Version: mustPut(t, c, "k", "1")}))
+	want := string(client.ReadSetOf(client.Record{Key: "k", Version: mustPut(t, c, "k", "1")}, client.Record{Key: "never"}))
 	for asked, want := range map[bool]string{true: want, false: ""} {
 		got, err := c.Service().Get(ctx, &recantpb.GetRequest{Keys: keys, WithReadSet: asked})
 		wantCode(t, err, 0)

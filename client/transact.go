@@ -112,9 +112,7 @@ func (tx *Tx) commit() (Committed, error) {
 		t.Writes[i].ReadSets = read.wholeReadOf(w)
 	}
 	t.Reads = slices.DeleteFunc(slices.Clone(read.refs), func(r Ref) bool { return read.keys[r.Key].version == r.Version })
-	if tx.Intent != nil {
-		t.Reads = append(t.Reads, read.neverExisted(func(key string) bool { _, checked := read.keys[key]; return checked })...)
-	}
+	t.Reads = append(t.Reads, read.neverExisted(func(key string) bool { _, checked := read.keys[key]; return checked })...)
 	tx.takeTurns(maps.Keys(tx.saved)) // a list takes none
 	result, err := tx.reader.client.Commit(tx.reader.ctx, t)
 	if !raced(err) {

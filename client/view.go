@@ -89,7 +89,7 @@ func (v *view) addRef(ref Ref) {
 	}
 }
 
-// neverExisted returns the reads of keys that had no version. Work with an intent declares those, as a replay may come to create them.
+// neverExisted returns the reads of keys that had no version. They are declared, as a replay may come to create them.
 func (v *view) neverExisted(except func(key string) bool) (reads []Ref) {
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(v.missing))) {
 		if !except(key) {

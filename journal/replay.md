@@ -23,7 +23,7 @@ None of the other options was built, so there are no numbers for them.
 
 A rerun may write a key that the first run did not. The trace has flagged none of that key's later readers. So they are looked up, in the index of reads and among the scanners, and become steps. All the keys that are swayed so are one set, since no list would remember a part that a crash left out.
 
-- **A read of a key that never existed left no trace,** so its reader could not be found. Work with an intent now declares it as version 1.
+- **A read of a key that never existed left no trace,** so its reader could not be found. [All work now declares it](bugs/replay-misses-reader-of-absent-record.md) as version 1.
 - **A later batch must find an earlier stray,** as it may need that key's value from before the resolve. The resolve declares version 1 of the keys that lead to it, and loading it loads those. A dry run keeps the same links in memory.
 - A resolve declares what the rerun newly read, so other rollbacks and later strays find it. Its own rollback's trace [passes over those reads](bugs/replayed-scan-hides-other-job.md).
 
@@ -37,7 +37,7 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 
 ## Tests
 
-`internal/verify/twodays` plays a random day and compares it with the same intents run in memory. The simulation and the fault suite both use it.
+`internal/verify/twodays` plays a random day and compares it with the same intents run in memory. The simulation and the fault suite both use it. The package's own days add a second job, or work with no intent, and allow no wrong record that is not listed.
 
 ## Speed
 

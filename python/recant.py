@@ -1403,8 +1403,8 @@ class Editor:
         if op != "put" and base is None:
             raise Error("not_found", f"there is no record {key!r}")
         reads = [{"key": k, "version": v} for k, v in view.reads if (k, v) != (key, base)] + view.whole_read(op, key)
-        if "intent" in self._labels:  # a replay may come to create these
-            reads += [{"key": k, "version": _NEVER_EXISTED} for k, found in view.keys.items() if k != key and not found.assumed and not found.version]
+        # A replay may come to create these.
+        reads += [{"key": k, "version": _NEVER_EXISTED} for k, found in view.keys.items() if k != key and not found.assumed and not found.version]
         # These are left out when empty, so that an edit without them works while nodes are being upgraded.
         more = {name: items for name, items in (("scans", view.scans), ("read_sets", view.read_sets)) if items}
         self._await_turns(filter(self._needs_turn, [key]))  # only a get takes one
@@ -1437,7 +1437,6 @@ class Transaction:
         self._saved: dict[str, Record] = {}
         self._writes: dict[str, dict] = {}
         self._peeks: list[Record] = []  # checked only if the run saves their keys
-        self._missing: list[dict] = []
         self._view = self._reader._view
         self._outrun: str | None = None
         #: Once it has committed: its ID, and the version of each key that it saved.
@@ -1482,8 +1481,6 @@ class Transaction:
                 self._view.read_sets.append(error.read_set)
             if error.code == "not_found":
                 peeks.append(_absent(key))
-                if not error.version and "intent" in self._reader._labels:  # a replay may come to create it
-                    self._missing.append({"key": key, "version": _NEVER_EXISTED})
             raise
         self._view.read_sets.append(record.read_set)
         peeks.append(copy.deepcopy(record))
@@ -1614,7 +1611,7 @@ class Transaction:
         try:
             reply = self._client.commit(
                 [{**write, "reads": view.whole_read(write["op"], key)} for key, write in writes.items()],
-                reads=self._missing, scans=view.scans, read_sets=view.read_sets, **reader._labels,
+                scans=view.scans, read_sets=view.read_sets, **reader._labels,
                 checks=[{"key": key, "version": state.version} for key, state in view.keys.items() if key not in writes])
         except Error as error:
             if error.code in _RACED and error.key and not view.state(error.key).assumed:

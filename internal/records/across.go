@@ -85,8 +85,8 @@ func transactionOf(by Author, req *recantpb.TransactRequest, position int) (*txn
 	for _, check := range req.Checks {
 		add(check.Key, true, binary.AppendUvarint(nil, check.Version))
 	}
-	for _, read := range req.Reads {
-		t.Reads = append(t.Reads, &recantpb.Ref{Key: strings.Clone(read.Key), Version: read.Version})
+	for _, read := range withoutAbsencesOf(change.AppendRefs(nil, req.Reads), req.Writes...) {
+		t.Reads = append(t.Reads, &recantpb.Ref{Key: strings.Clone(read.Key), Version: uint64(read.Version)})
 	}
 	anchor := anchorOf(req.Writes)
 	t.Members[0], t.Members[anchor] = t.Members[anchor], t.Members[0]

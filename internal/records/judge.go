@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/gate"
@@ -100,6 +101,9 @@ func (j *judge) changeOf(write *recantpb.Write, digest change.Digest) *change.Ch
 		Key: write.Key, Op: change.Op(write.Op), Overwrite: write.Overwrite, Unconditional: write.Unconditional,
 		Reads: change.AppendRefs(c.Reads[:0], write.Reads), Scans: scansOf(write),
 		Actor: actor, Via: via, Run: write.Run, Reason: write.Reason, Intent: change.IntentOf(write.Intent), Request: digest,
+	}
+	if len(c.Reads) > 0 && j.writer.Has(format.Intents) { // the last release would take a repeat for another write
+		c.Reads = withoutAbsencesOf(c.Reads, write)
 	}
 	if write.Finding.GetSettles() {
 		makeResolve(c, write)

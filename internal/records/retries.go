@@ -237,12 +237,14 @@ func (j *judge) sameWrite(write *recantpb.Write, digest change.Digest, version h
 	return version, nil, nil
 }
 
-// declaresSameReads ignores their order, and whether the version replaced is among them.
+// declaresSameReads ignores their order, and whether the version replaced, or the key's absence, is among them.
 func declaresSameReads(write *recantpb.Write, first *change.Change) bool {
 	before, now := map[change.Ref]bool{}, map[change.Ref]bool{}
 	if prev := (change.Ref{Key: first.Key, Version: first.Prev}); first.ReadPrev() {
 		before[prev], now[prev] = true, true
 	}
+	absence := change.Ref{Key: first.Key, Version: recantpb.NeverExisted}
+	before[absence], now[absence] = true, true
 	for _, read := range first.Reads {
 		before[read] = true
 	}

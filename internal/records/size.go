@@ -9,7 +9,7 @@ import (
 
 // LeastSize returns what a transaction comes to if none of its records exists.
 func LeastSize(t *recantpb.TransactRequest, subject string) footprint.Size {
-	size := footprint.OfReads(change.SortRefs(change.AppendRefs(nil, t.Reads)), len(t.Writes))
+	size := footprint.OfReads(change.SortRefs(withoutAbsencesOf(change.AppendRefs(nil, t.Reads), t.Writes...)), len(t.Writes))
 	for _, write := range t.Writes {
 		size = size.Plus(footprint.OfWrite(write, subject, 0))
 	}

@@ -113,15 +113,13 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 	for _, check := range t.Checks {
 		err := j.writer.Look(check.Key, func(version hlc.Timestamp, value []byte) {
 			all.note(check.Key, check.Version, version, judgeCheck(check, store.Record{Version: version, Value: value}))
-			if version != 0 {
-				all.reads = append(all.reads, change.Ref{Key: check.Key, Version: version})
-			}
+			all.reads = append(all.reads, change.Ref{Key: check.Key, Version: max(version, recantpb.NeverExisted)})
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	all.reads, all.bytes = change.SortRefs(change.AppendRefs(all.reads, t.Reads)), size
+	all.reads, all.bytes = change.SortRefs(withoutAbsencesOf(change.AppendRefs(all.reads, t.Reads), t.Writes...)), size
 	all.unfit = cmp.Or(all.unfit, checkSize(size, len(t.Writes), all.reads))
 	return all, nil
 }

@@ -188,7 +188,7 @@ func TestReplies(t *testing.T) {
 	for request, want := range map[string]string{
 		`GET /v1/records/null`:           `{"key":"null","version":` + v1 + `,"time":"1970-01-01T00:00:00.000000001Z","actor":"ann","read_set":"fz0lUAEEbnVsbAEAAAAAAAAA","value":null}`,
 		`GET /v1/records/gone`:           `{"error":{"code":"not_found","message":"\"gone\" was deleted"},"version":` + v1 + `,"read_set":"Bpvl6AEEZ29uZQEAAAAAAAAA"}`,
-		`GET /v1/records/never`:          `{"error":{"code":"not_found","message":"\"never\" does not exist"},"read_set":"pQXfGwE"}`,
+		`GET /v1/records/never`:          `{"error":{"code":"not_found","message":"\"never\" does not exist"},"read_set":"ncnH3QEFbmV2ZXIBAAAAAAAAAA"}`,
 		`PUT /v1/records/k {"value":{}}`: `{"key":"k",` + written + `}`,
 		`POST /v1/write {"writes":[]}`:   `{"results":[]}`,
 		`POST /v1/write {"writes":[{"op":"put","key":"a","x":1},{"op":"put","key":"b"},{"op":"put","key":"c","value":1}]}`: `{"results":[` +

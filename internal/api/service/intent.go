@@ -33,11 +33,6 @@ func (s *Service) shareIntent(t *recantpb.TransactRequest) error {
 		}
 		w.Intent = t.Intent
 	}
-	for _, check := range t.Checks {
-		if check.Version == 0 && t.Intent != nil { // a replay may come to create the record
-			t.Reads = append(t.Reads, &recantpb.Ref{Key: check.Key, Version: recantpb.NeverExisted})
-		}
-	}
 	intent := t.Intent
 	t.Intent = nil
 	return s.prepareIntent(intent)

@@ -41,8 +41,8 @@ var (
 		"the write declares more than %d reads, which is the limit; a scan of any length counts as one", recantpb.MaxReads)
 )
 
-// OfRecords returns the set for some records. A key that has never existed adds nothing to it, nor
-// does one that could not be read. A record that came with only some fields, or none, is marked so.
+// OfRecords returns the set for some records. A key that has never existed is in it as recantpb.NeverExisted, and
+// one that could not be read is not. A record that came with only some fields, or none, is marked so.
 func OfRecords(records []*recantpb.Record) string {
 	var seen map[ref]bool // only where repeats could make the difference
 	if len(records) > maxRefs {
@@ -53,8 +53,8 @@ func OfRecords(records []*recantpb.Record) string {
 		b = protowire.AppendFixed64(appendMarked(b, records[i].Key, conflicted), records[i].Version)
 	}
 	for _, r := range records {
-		read := ref{r.Key, r.Version}
-		if r.Version == 0 || seen[read] {
+		read := ref{r.Key, max(r.Version, recantpb.NeverExisted)}
+		if r.Version == 0 && (r.Error != nil || r.Key == "") || seen[read] {
 			continue
 		}
 		if seen != nil {
@@ -62,7 +62,7 @@ func OfRecords(records []*recantpb.Record) string {
 				return finish(begin(kindTooMany))
 			}
 		}
-		b = protowire.AppendFixed64(appendMarked(b, r.Key, shownOf(r)), r.Version)
+		b = protowire.AppendFixed64(appendMarked(b, r.Key, shownOf(r)), read.version)
 	}
 	return finish(b)
 }

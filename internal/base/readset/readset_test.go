@@ -22,12 +22,12 @@ func records(n int) []*pb.Record {
 
 func TestExpand(t *testing.T) {
 	w := &pb.Write{Key: "own", IfVersion: 3, Reads: []*pb.Ref{{Key: "a", Version: 1}}, ReadSets: []string{
-		OfRecords([]*pb.Record{{Key: "a", Version: 1}, {Key: "a", Version: 2}, {Key: "never"}, {Key: "own", Version: 3}, {Key: "own", Version: 2}}),
+		OfRecords([]*pb.Record{{Key: "a", Version: 1}, {Key: "a", Version: 2}, {Key: "never"}, {Key: "unread", Error: pb.Invalidf("no")}, {Key: "own", Version: 3}, {Key: "own", Version: 2}}),
 		OfRecords(nil),
 		OfScan(&pb.ScanRange{Prefix: "é/", After: "é/1", Through: "é/\x00", AsOf: 9}),
 	}}
 	want := &pb.Write{
-		Key: "own", IfVersion: 3, Reads: []*pb.Ref{{Key: "a", Version: 1}, {Key: "a", Version: 2}, {Key: "own", Version: 2}},
+		Key: "own", IfVersion: 3, Reads: []*pb.Ref{{Key: "a", Version: 1}, {Key: "a", Version: 2}, {Key: "never", Version: pb.NeverExisted}, {Key: "own", Version: 2}},
 		Scans: []*pb.ScanRange{{Prefix: "é/", After: "é/1", Through: "é/\x00", AsOf: 9}},
 	}
 	if err := Expand(w); err != nil || !proto.Equal(w, want) {

@@ -1,12 +1,10 @@
 package replay_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -183,27 +181,4 @@ func TestATotalOfOverAThousandNewReadsIsSettledAndStillTraced(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAReaderWithNoIntentIsFoundWhenAReplayCreatesWhatItMissed(t *testing.T) {
-	t.Parallel()
-	b := open(t, 1)
-	b.overcharge("ann")
-	pay := unlessOvercharged(copying("premium/ann", "payout"))
-	b.run("pay", pay, "", 0)
-	b.run("", func(tx *client.Tx, _ []byte) error {
-		found, err := tx.GetMany([]string{"payout"})
-		if err != nil {
-			return err
-		}
-		return tx.Put("paid", fmt.Append(nil, found[0].Exists()))
-	}, "", 0)
-	report, err := b.Replay(b.ctx, b.undo("bad"), client.Functions{"pay": pay}, client.ReplayOptions{})
-	b.must(err)
-	var broken error
-	if b.want("paid", "false"); len(report.LeftOpen) == 0 {
-		b.want("payout", "10.10")
-		broken = errors.New("the payout exists, a record says that it does not, and nothing is open")
-	}
-	knownbug.Shows(t, "replay-misses-reader-of-absent-record", broken)
 }

@@ -223,7 +223,8 @@ func (e *evaluation) put(l *line, json []byte) {
 	was, before := l.actual(e.commit), e.good(l, e.commit-1, &e.delay)
 	v := value{json: json, source: before.source, by: e.step, swayed: len(e.swayedBy) > 0}
 	if !was.Tainted { // the trace has flagged none of its readers
-		if v.swayed = !bytes.Equal(json, was.Value); !v.swayed {
+		// One that is the same may yet come from another job's value now, which it and its readers must declare.
+		if v.swayed = !bytes.Equal(json, was.Value) || v.swayed && e.addsReads(); !v.swayed {
 			v = stored(was)
 		}
 	}

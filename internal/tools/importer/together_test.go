@@ -94,7 +94,7 @@ func TestTheRowsOfADividedSetDeclareTheirLostVersions(t *testing.T) {
 	for reads, rows := range []int{2, 2500} {
 		var file strings.Builder
 		for i := range rows {
-			fmt.Fprintf(&file, `{"op":"put","key":"%d/%d","value":1,"together":"all","lost_version":"0000000000000001"}`+"\n", rows, i)
+			fmt.Fprintf(&file, `{"op":"put","key":"%d/%d","value":1,"together":"all","lost_version":"0000000000000002"}`+"\n", rows, i)
 		}
 		wantLoad(t, c, file.String(), intake.Options{}, importer.Options{}, strings.Repeat(" written", rows)[1:])
 		for change, err := range c.Audit(t.Context(), &recantpb.AuditRequest{Prefix: fmt.Sprint(rows, "/")}) {

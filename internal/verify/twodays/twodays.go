@@ -27,6 +27,9 @@ type Day struct {
 	Customers, Steps int
 	// Lookups adds an index. Live has work go on during the replay.
 	Lookups, Live bool
+	// Untold has the day end with a look at each bonus that has never existed, which has no intent. The replay may then leave conflicts open.
+	// Rival has a second job delete a notice. That is undone after the replay, and must list each record that it has made wrong.
+	Untold, Rival bool
 	// BeforeReplay may be nil.
 	BeforeReplay func()
 
@@ -78,7 +81,9 @@ func (d *Day) do(ctx context.Context, name, who string) {
 	d.nextID++
 	text, _ := json.Marshal(args{who, d.customer(), d.nextID, 1 + d.rng.IntN(60)})
 	_, err := d.Client.Transact(ctx, func(tx *client.Tx) error {
-		tx.Intent = &client.Intent{Name: name, Args: text}
+		if tx.Reason = string(text); name != untold {
+			tx.Intent, tx.Reason = &client.Intent{Name: name, Args: text}, ""
+		}
 		return d.functions()[name](tx, text)
 	})
 	if client.CodeOf(err) == client.CodeOutcomeUnknown {
@@ -112,10 +117,9 @@ func (d *Day) spoil(ctx context.Context) {
 // Play returns the report of the day's first replay.
 func (d *Day) Play(ctx context.Context) (*client.ReplayReport, error) {
 	d.rng = rand.New(rand.NewPCG(d.Seed, 61))
-	names := slices.Sorted(maps.Keys(work))
-	if !d.Lookups {
-		names = slices.DeleteFunc(names, func(name string) bool { return name == "survey" })
-	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(work)), func(name string) bool {
+		return name == untold || name == "survey" && !d.Lookups || name == "remind" && !d.Rival
+	})
 	if err := insist(ctx, func() error { return d.setUp(ctx) }); err != nil {
 		return nil, err
 	}
@@ -131,7 +135,10 @@ func (d *Day) Play(ctx context.Context) (*client.ReplayReport, error) {
 			d.do(ctx, names[d.rng.IntN(len(names))], d.customer())
 		}
 	}
-	id, err := d.undo(ctx)
+	for n := 0; n < d.Customers && d.Untold; n++ {
+		d.do(ctx, untold, fmt.Sprint("c", n))
+	}
+	id, err := d.undo(ctx, d.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +149,13 @@ func (d *Day) Play(ctx context.Context) (*client.ReplayReport, error) {
 	if err != nil {
 		return report, err
 	}
-	return report, insist(ctx, func() error { return d.compare(ctx, id) })
+	var rival string
+	if d.Rival {
+		if rival, err = d.undo(ctx, d.rivalRun()); err != nil {
+			return report, err
+		}
+	}
+	return report, insist(ctx, func() error { return d.compare(ctx, id, rival) })
 }
 
 func (d *Day) setUp(ctx context.Context) error {
@@ -150,12 +163,20 @@ func (d *Day) setUp(ctx context.Context) error {
 	if err == nil && d.Lookups {
 		_, err = d.Client.CreateIndex(ctx, d.Name, d.prefix()+"policy/", "n")
 	}
+	if err == nil && d.Rival {
+		_, err = d.Client.Put(ctx, client.Write{Key: d.prefix() + notice, Value: []byte(`{"n":1}`), Overwrite: true})
+	}
+	if err == nil && d.Rival {
+		_, err = d.Client.Delete(ctx, client.Write{Key: d.prefix() + notice, Overwrite: true, Run: d.rivalRun()})
+	}
 	return err
 }
 
-func (d *Day) undo(ctx context.Context) (id string, err error) {
+func (d *Day) rivalRun() string { return d.Name + "-rival" }
+
+func (d *Day) undo(ctx context.Context, run string) (id string, err error) {
 	err = insist(ctx, func() error {
-		r, err := d.Client.CreateRollback(client.WithIdempotencyKey(ctx, d.Name), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: d.Name}})
+		r, err := d.Client.CreateRollback(client.WithIdempotencyKey(ctx, run), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: run}})
 		if id = r.GetId(); err == nil {
 			_, err = d.Client.WaitRollback(ctx, id, nil)
 		}
@@ -211,15 +232,44 @@ func nonZero(totals map[client.ReplayField]string) map[client.ReplayField]string
 	return totals
 }
 
-func (d *Day) compare(ctx context.Context, id string) error {
+// openIn returns the keys of a rollback's open conflicts, without the day's prefix.
+func (d *Day) openIn(ctx context.Context, id string) (keys []string, _ error) {
+	if id == "" {
+		return nil, nil
+	}
+	for c, err := range d.Client.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, strings.TrimPrefix(c.Key, d.prefix()))
+	}
+	return keys, nil
+}
+
+func (d *Day) compare(ctx context.Context, id, rival string) error {
+	open, err := d.openIn(ctx, id)
+	if err != nil || d.Untold && len(open) > 0 {
+		return err
+	}
+	flagged, err := d.openIn(ctx, rival)
+	if err != nil {
+		return err
+	}
 	want, last := memory{"rate": {N: startingRate}}, ""
+	if d.Rival {
+		want[notice] = record{N: 1}
+	}
 	for c, err := range d.Client.Audit(ctx, &recantpb.AuditRequest{Prefix: d.prefix()}) {
 		if err != nil {
 			return err
 		}
-		if fn := work[c.Intent.GetName()]; fn != nil && c.Txn != last {
+		fn, text := work[c.Intent.GetName()], c.Intent.GetArgs()
+		if c.Intent == nil && strings.HasPrefix(c.Reason, "{") {
+			fn, text = work[untold], []byte(c.Reason)
+		}
+		if fn != nil && c.Txn != last {
 			var a args
-			if err := json.Unmarshal(c.Intent.Args, &a); err != nil {
+			if err := json.Unmarshal(text, &a); err != nil {
 				return err
 			}
 			fn(want, a)
@@ -233,7 +283,7 @@ func (d *Day) compare(ctx context.Context, id string) error {
 		}
 		key := strings.TrimPrefix(found.Key, d.prefix())
 		r, exists := want[key]
-		if text, _ := json.Marshal(r); !exists || string(text) != string(found.Value) {
+		if text, _ := json.Marshal(r); (!exists || string(text) != string(found.Value)) && !slices.Contains(flagged, key) {
 			faults = append(faults, fmt.Sprintf("%s is %s, and without the job %s (exists: %t)", key, found.Value, text, exists))
 		}
 		delete(want, key)
@@ -241,11 +291,8 @@ func (d *Day) compare(ctx context.Context, id string) error {
 	for key, r := range want {
 		faults = append(faults, fmt.Sprintf("%s is absent, and without the job %v", key, r))
 	}
-	for c, err := range d.Client.Conflicts(ctx, &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}) {
-		if err != nil {
-			return err
-		}
-		faults = append(faults, c.Key+" is open")
+	for _, key := range open {
+		faults = append(faults, key+" is open")
 	}
 	if len(faults) > 0 {
 		return wrongf("%s, with the seed %d, has %d faults: %s", d.Name, d.Seed, len(faults), strings.Join(faults[:min(len(faults), 8)], "; "))

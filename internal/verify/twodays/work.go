@@ -34,6 +34,9 @@ type args struct {
 
 const dear = 500
 
+// untold is the work that has no intent, and notice the record that a second job deletes.
+const untold, notice = "inquire", "notice/1"
+
 // work is the insurer's functions. None fails: what it would refuse, it leaves undone.
 var work = map[string]func(books, args){
 	"open": func(b books, a args) {
@@ -84,6 +87,19 @@ var work = map[string]func(books, args){
 		} else {
 			b.put(fmt.Sprint("statement/", a.ID), digest(b.scan("arrears/")))
 		}
+	},
+	untold: func(b books, a args) {
+		if _, exists := b.get("bonus/" + a.Who); !exists {
+			b.put("no-bonus/"+a.Who, record{})
+		}
+	},
+	// Its scan leads to no branch, so all that a wrong notice changes can be listed.
+	"remind": func(b books, a args) {
+		n := 0
+		if account, _ := b.get("account/" + a.Who); account.N%2 == 0 {
+			n = digest(b.scan("notice/")).N
+		}
+		add(b, "reminder/"+a.Who, n)
 	},
 	"survey": func(b books, a args) { b.put(fmt.Sprint("survey/", a.ID), digest(b.atLeast(10*a.Amount))) },
 }

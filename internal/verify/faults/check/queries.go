@@ -15,7 +15,7 @@ import (
 func (c *checker) causalOrder() {
 	for _, e := range c.entries {
 		for _, read := range e.Reads {
-			if !c.holds(read.Version < e.commit && (c.find(read.Key, read.Version) != nil || c.lost(read))) {
+			if !c.holds(read.Version < e.commit && (read.Version == pb.NeverExisted || c.find(read.Key, read.Version) != nil || c.lost(read))) {
 				c.failf("%s at %v read %s at %v, which does not come before it", e.Key, version(e.Version), read.Key, version(read.Version))
 			}
 		}

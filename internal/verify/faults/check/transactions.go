@@ -71,7 +71,9 @@ func (l *ledger) declared(w *history.Write, commit uint64) (reads []*pb.Ref, sca
 	}
 	if w.Txn != nil {
 		for _, check := range w.Txn.Checks {
-			found(check.Key)
+			if found(check.Key); l.at(check.Key, commit-1) == nil {
+				reads = append(reads, &pb.Ref{Key: check.Key, Version: pb.NeverExisted})
+			}
 		}
 	}
 	return reads, scans

@@ -71,8 +71,6 @@ func (c *caller) declareSnapshot(ctx context.Context, w *history.Write) {
 	}
 	w.Request.ReadSets = append(w.Request.ReadSets, resp.ReadSet)
 	for _, r := range resp.Records {
-		if r.Version != 0 {
-			w.Shown = append(w.Shown, &pb.Ref{Key: r.Key, Version: r.Version})
-		}
+		w.Shown = append(w.Shown, &pb.Ref{Key: r.Key, Version: max(r.Version, pb.NeverExisted)})
 	}
 }

@@ -40,6 +40,8 @@ final class View {
     }
   }
 
+  private static final String NEVER_EXISTED = "0000000000000001";
+
   private record Read(String key, String version) {}
 
   /** These come from reads of the present. A save on a read of the past could fail however often the function ran. */
@@ -125,6 +127,11 @@ final class View {
     var replaced = new Read(item.get("key").textValue(), item.path("if_version").textValue());
     reads.stream().filter(read -> !read.equals(replaced))
         .forEach(read -> item.withArray("reads").addObject().put("key", read.key()).put("version", read.version()));
+    keys.forEach((key, state) -> {
+      if (state.version == null && !state.assumed && !key.equals(replaced.key())) { // a replay may come to create it
+        item.withArray("reads").addObject().put("key", key).put("version", NEVER_EXISTED);
+      }
+    });
     return declareLists(item);
   }
 }

@@ -277,3 +277,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [`if_clean` kept places for any number of fields](bugs/places-kept-for-any-field.md).
 - [After splits, `stored_bytes` counts shared history once for each heir](bugs/stored-bytes-counts-shared-history.md).
 - [Saves wait while a split makes its heirs](bugs/saves-wait-for-a-split.md).
+- [A reader that saves after a replay is found only by the next one](bugs/replay-misses-late-reader.md).

@@ -51,6 +51,8 @@ type graph struct {
 	ready, stalled, calls, called []*step
 	// outdated says that a step that is done may have missed a stray.
 	outdated, finished bool
+	// abandoned are the sets that are to be flagged.
+	abandoned []*set
 }
 
 // line is what is known of one key.

@@ -68,7 +68,7 @@ func (j *judge) Weigh(header []byte, members []*txn.Member, vote *txn.Vote) erro
 			return err
 		}
 		err = j.w.Look(m.Key, func(head hlc.Timestamp, value []byte) {
-			if uint64(head) != r.Replaces && refusal == nil {
+			if uint64(head) != r.Replaces && refusal == nil && !j.header.Flags { // a flag keeps whatever value it finds
 				refusal = recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%.100q has changed", m.Key)
 			} else if !r.Same {
 				like.Key, like.Value, like.Onset = m.Key, r.Value, hlc.Timestamp(r.Onset)
@@ -103,6 +103,9 @@ func (j *judge) Append(header []byte, m *txn.Member, join func(*change.Change)) 
 	c := &change.Change{
 		Key: strings.Clone(m.Key), Op: change.Resolve, Reads: change.AppendRefs(nil, r.Reads), Intent: change.Intent{Name: change.ByReplay},
 		Rollback: h.Rollback, Run: h.Run, Actor: h.Author.GetActor(), Via: h.Author.GetVia(), Reason: h.Reason,
+	}
+	if h.Flags {
+		c.Intent.Name = flagIntent
 	}
 	for _, scan := range r.Scans {
 		c.Scans = append(c.Scans, change.ScanOf(scan))

@@ -9,7 +9,7 @@
 // each settled by one transaction that is conditional on the versions that were loaded (settle.go).
 //
 // A function may now write a key that it did not the first time. That write is a stray. The trace knows nothing of it, so the values that
-// follow from it are swayed, their readers are looked up and made steps too (sway.go), and all of those keys are one set.
+// follow from it are swayed, their readers are looked up and made steps too (sway.go), and all of those keys are one set (late.go has the readers that come after that).
 //
 // journal/replay.md has the reasons.
 package replay
@@ -36,6 +36,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/route"
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
+	"github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/txn"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -64,6 +65,7 @@ type Replays struct {
 	lines       *route.Method[*pb.LinesRequest, *pb.LinesResponse]
 	traced      *route.Method[*pb.TracedRequest, *pb.TracedResponse]
 	readers     *route.Method[*pb.ReadersRequest, *pb.ReadersResponse]
+	linked      *route.Method[*rollbackpb.Scope, *pb.Keys]
 
 	mu sync.Mutex
 	// resting has the sessions that wait for their callers, by run. busy counts the others.
@@ -80,6 +82,7 @@ func New(d Deps) *Replays {
 	s.lines = route.Register(d.Router, "replay.lines", route.Leader, s.handleLines).ByKeys(keysAsked)
 	s.traced = route.Register(d.Router, "replay.traced", route.Leader, s.handleTraced)
 	s.readers = route.Register(d.Router, "replay.readers", route.Leader, s.handleReaders)
+	s.linked = route.Register(d.Router, "replay.linked", route.Leader, s.handleLinked)
 	return s
 }
 

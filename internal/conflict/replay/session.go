@@ -142,6 +142,11 @@ func (x *session) beginPage(ctx context.Context) error {
 			x.seeds, x.fresh = append(x.seeds, c.Key), true
 		}
 	}
+	if err == nil && page.Cursor == "" && x.at.Pass == 0 {
+		var keys []string
+		keys, err = x.earlierStrays(ctx)
+		x.seeds = append(x.seeds, keys...)
+	}
 	x.nextPage, x.listed, x.tries, x.batchKeys, x.memos = page.GetCursor(), page.GetCursor() == "", 0, x.deps.PageKeys, map[stepID]*memo{}
 	return err
 }

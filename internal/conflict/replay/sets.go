@@ -27,6 +27,10 @@ type set struct {
 	obstacle *obstacle
 	basis
 	swayed bool
+	// replayed says that some of its swayed keys have been written. astray and witnesses are for its flags.
+	replayed  bool
+	astray    []*line
+	witnesses []*recantpb.Ref
 }
 
 func (l *line) root() *line {
@@ -104,6 +108,7 @@ func (g *graph) sets() (sets []*set) {
 			for _, out := range s.outputs {
 				if out.stray {
 					into.origins = append(into.origins, origin{s, true})
+					into.noteWitnesses(s)
 				}
 			}
 			if len(s.swayedBy) > 0 || s.torn || !s.first.Tainted {
@@ -116,12 +121,15 @@ func (g *graph) sets() (sets []*set) {
 			setOf(l).add(g, l)
 		}
 	}
-	return slices.DeleteFunc(sets, func(s *set) bool { return len(s.lines) == 0 })
+	return slices.DeleteFunc(sets, func(s *set) bool { return len(s.lines)+len(s.astray) == 0 })
 }
 
 func (s *set) add(g *graph, l *line) {
 	l.final = g.good(l, g.scope.AsOf, new(delay))
 	s.obstacle, s.swayed = cmp.Or(s.obstacle, l.final.unknown), s.swayed || l.everSwayed
+	if s.replayed = s.replayed || l.everSwayed && l.isReplayed(); l.isAstray() {
+		s.astray = append(s.astray, l)
+	}
 	for _, reader := range l.readers {
 		if l.everSwayed {
 			s.obstacle = cmp.Or(s.obstacle, reader.obstacle)

@@ -53,7 +53,7 @@ func (x *session) settle(ctx context.Context, job *budget.Job) error {
 		if s.obstacle == nil {
 			parts = append(parts, p)
 		} else if s.obstacle != tooMuch || !g.mayShrink() {
-			x.leave(s.lines, s.obstacle)
+			g.abandon(s, s.lines, s.obstacle)
 		}
 	}
 	for len(parts) > 0 {
@@ -64,7 +64,13 @@ func (x *session) settle(ctx context.Context, job *budget.Job) error {
 		}
 	}
 	x.retryOverflow(g)
-	return nil
+	job.Pause()
+	return g.flag(ctx)
+}
+
+func (x *session) header(flags bool) []byte {
+	text, _ := (&pb.Header{Rollback: x.rollback.ID, Run: x.at.Run, Author: system.AuthorOf(x.by), Reason: x.reason, Flags: flags}).MarshalVT() // no field can fail
+	return text
 }
 
 // mayShrink reports whether a smaller batch might have had room.
@@ -104,7 +110,7 @@ func (p part) fits() bool {
 
 // write commits some parts, and returns those of their rests that may follow.
 func (x *session) write(ctx context.Context, g *graph, parts []part) (next []part, _ error) {
-	header, _ := (&pb.Header{Rollback: x.rollback.ID, Run: x.at.Run, Author: system.AuthorOf(x.by), Reason: x.reason}).MarshalVT() // no field can fail
+	header := x.header(false)
 	var results []txn.Result
 	if !x.dry {
 		results = x.settlements.CommitEach(ctx, true, func(yield func(*txn.Transaction) bool) {
@@ -128,23 +134,29 @@ func (x *session) write(ctx context.Context, g *graph, parts []part) (next []par
 				next = append(next, part{set: &set{basis: p.basis}, together: []*line{l}})
 			}
 		case code == recantpb.Code_CODE_GUARD_VIOLATED:
-			x.leave(all, &obstacle{"guard_violated", refusal.Message})
+			g.abandon(p.set, all, &obstacle{"guard_violated", refusal.Message})
 		case code == recantpb.Code_CODE_TOO_LARGE:
-			x.leave(all, tooMany)
+			g.abandon(p.set, all, tooMany)
 		case code != recantpb.Code_CODE_VERSION_MISMATCH:
 			return nil, refusal
 		case x.tries+1 >= mostTries:
-			x.leave(all, tooBusy)
+			g.abandon(p.set, all, tooBusy)
 		default:
-			x.tryAgain(all)
+			x.tryAgain(all, p.set)
 		}
 	}
 	return next, nil
 }
 
-func (x *session) tryAgain(lines []*line) {
+// tryAgain is for some keys of a set. If its strays have been written, only its witnesses may lead to them.
+func (x *session) tryAgain(lines []*line, of *set) {
 	for _, l := range lines {
 		x.again = append(x.again, l.key)
+	}
+	for _, witness := range of.witnesses {
+		if of.replayed {
+			x.again = append(x.again, witness.Key)
+		}
 	}
 }
 
@@ -158,7 +170,7 @@ func (x *session) settled(p part) {
 		}
 	}
 	if p.swayed && !x.dry && x.tries+1 < mostTries { // no condition has kept others from reading a swayed key meanwhile
-		x.tryAgain(p.together)
+		x.tryAgain(p.together, p.set)
 	}
 }
 

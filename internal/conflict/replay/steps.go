@@ -208,6 +208,8 @@ func (e *evaluation) produce() bool {
 		for _, l := range s.keys {
 			e.put(l, l.actual(s.commit).Value)
 		}
+	case s.first.Intent.GetName() == flagIntent:
+		e.put(s.keys[0], e.good(s.keys[0], s.commit-1, &e.delay).json)
 	case s.first.Intent != nil:
 		return e.rerun()
 	case s.first.Op == recantpb.Op_OP_RESOLVE:

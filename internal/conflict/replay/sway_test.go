@@ -2,10 +2,14 @@ package replay_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -89,4 +93,107 @@ func TestWorkThatOnlyCreatesWhatItFoundAbsentStoresNoRead(t *testing.T) {
 	if changes != len(lookers)+3 {
 		t.Errorf("there are %d changes", changes)
 	}
+}
+
+// aside runs some work outside any of the client's functions, and waits for it.
+func aside(work func()) {
+	var done sync.WaitGroup
+	done.Go(work)
+	done.Wait()
+}
+
+// unpaid has a payout that a replay will create.
+func unpaid(t *testing.T) (b books, id string) {
+	b = open(t, 1)
+	b.overcharge("ann")
+	b.run("pay", pay, "", 0)
+	return b, b.undo("bad")
+}
+
+func TestAReaderThatCommitsDuringAReplayIsFlagged(t *testing.T) {
+	t.Parallel()
+	for name, look := range lookers {
+		t.Run(name, func(t *testing.T) {
+			b, id := unpaid(t)
+			clerk := b
+			clerk.Client = b.cluster.Dial()
+			once := sync.OnceFunc(func() { aside(func() { b.must(look(clerk, "payout", "paid", func() {})) }) })
+			b.replay(id, client.Functions{"pay": func(tx *client.Tx, _ []byte) error { once(); return pay(tx, nil) }}, client.ReplayOptions{}, 2, "paid no_intent")
+			if b.want("payout", "10.10", "paid", "false"); !b.isOpen(id, "paid") {
+				t.Error("it says that there is no payout, and is not a conflict")
+			}
+		})
+	}
+}
+
+func TestAReaderThatCommitsAfterAReplayIsFlagged(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a peek", "an edit", "a read set"} {
+		t.Run(name, func(t *testing.T) {
+			b, id := unpaid(t)
+			operator, fns := b, client.Functions{"pay": pay}
+			operator.Client = b.cluster.Dial()
+			b.must(lookers[name](b, "payout", "paid", func() { aside(func() { operator.replay(id, fns, client.ReplayOptions{}, 2, "") }) }))
+			var broken error
+			if b.want("payout", "10.10", "paid", "false"); !b.isOpen(id, "paid") {
+				broken = errors.New("the payout exists, a record says that it does not, and nothing is open")
+			}
+			knownbug.Shows(t, "replay-misses-late-reader", broken)
+
+			b.replay(id, fns, client.ReplayOptions{DryRun: true}, 0, "paid no_intent")
+			b.wantOpen(id, 0)
+			for range 2 {
+				b.replay(id, fns, client.ReplayOptions{}, 0, "paid no_intent")
+				b.wantOpen(id, 1)
+			}
+			conflict, err := b.Service().GetConflict(b.ctx, &recantpb.GetConflictRequest{Id: id, Key: "paid"})
+			if b.must(err); !strings.Contains(conflict.String(), "premium/ann") {
+				t.Errorf("the conflict does not lead to the job: %v", conflict)
+			}
+			found, err := b.Get(b.ctx, "paid")
+			b.must(err)
+			_, err = b.Put(b.ctx, client.Write{Key: "paid", Value: []byte(`"by hand"`), IfVersion: found.Version, Resolves: id})
+			b.must(err)
+			b.replay(id, fns, client.ReplayOptions{}, 0, "")
+			b.want("paid", `"by hand"`)
+			b.wantOpen(id, 0)
+		})
+	}
+}
+
+func TestTheNextReplayRunsALateReaderAgain(t *testing.T) {
+	t.Parallel()
+	for name, lacksFunction := range map[string]bool{"at once": false, "once it is flagged": true} {
+		t.Run(name, func(t *testing.T) {
+			b, id := unpaid(t)
+			operator, fns, count := b, client.Functions{"pay": pay}, counting("payout", "count")
+			operator.Client = b.cluster.Dial()
+			b.run("count", func(tx *client.Tx, _ []byte) error {
+				defer aside(func() { operator.replay(id, fns, client.ReplayOptions{}, 2, "") })
+				return count(tx, nil)
+			}, "", 0)
+			if b.want("count", "0"); lacksFunction {
+				b.replay(id, fns, client.ReplayOptions{}, 0, "count no_function")
+				b.wantOpen(id, 1)
+			}
+			fns["count"] = count
+			b.replay(id, fns, client.ReplayOptions{}, 1, "")
+			b.replay(id, fns, client.ReplayOptions{}, 0, "")
+			b.want("count", "1")
+			b.wantOpen(id, 0)
+		})
+	}
+}
+
+func TestALaterReplayLeavesAloneTheStraysOfOneThatWasUndone(t *testing.T) {
+	t.Parallel()
+	b, id := unpaid(t)
+	fns := client.Functions{"pay": pay}
+	b.undo(b.replay(id, fns, client.ReplayOptions{}, 2, "").Run)
+	found, err := b.Get(b.ctx, "out")
+	b.must(err)
+	_, err = b.Put(b.ctx, client.Write{Key: "out", Value: []byte("0"), IfVersion: found.Version, Resolves: id})
+	b.must(err)
+	b.replay(id, fns, client.ReplayOptions{}, 0, "")
+	b.want("payout", "", "out", "0")
 }

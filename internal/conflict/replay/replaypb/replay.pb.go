@@ -988,11 +988,13 @@ func (x *Reader) GetCommit() uint64 {
 
 // Header and Resolve are those of a transaction that settles a set. Locks store them.
 type Header struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rollback      string                 `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	Author        *rollbackpb.Author     `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rollback string                 `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Run      string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Author   *rollbackpb.Author     `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	Reason   string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Its resolves are flags, which open conflicts.
+	Flags         bool `protobuf:"varint,5,opt,name=flags,proto3" json:"flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1055,13 @@ func (x *Header) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Header) GetFlags() bool {
+	if x != nil {
+		return x.Flags
+	}
+	return false
 }
 
 type Resolve struct {
@@ -1217,12 +1226,13 @@ const file_internal_conflict_replay_replaypb_replay_proto_rawDesc = "" +
 	"\x06Reader\x12\x14\n" +
 	"\x05watch\x18\x01 \x01(\rR\x05watch\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\x06R\x06commit\"\x7f\n" +
+	"\x06commit\x18\x03 \x01(\x06R\x06commit\"\x95\x01\n" +
 	"\x06Header\x12\x1a\n" +
 	"\brollback\x18\x01 \x01(\tR\brollback\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12/\n" +
 	"\x06author\x18\x03 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb7\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05flags\x18\x05 \x01(\bR\x05flags\"\xb7\x01\n" +
 	"\aResolve\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x06R\breplaces\x12\x12\n" +
 	"\x04same\x18\x02 \x01(\bR\x04same\x12\x14\n" +

@@ -33,7 +33,7 @@ func TestTransactions(t *testing.T) {
 		})
 		wantCode(t, err, 0)
 		changes := collect(t, c.Audit(ctx, &recantpb.AuditRequest{Txn: done.Txn}))
-		if len(changes) != 2 || string(changes[1].Value) != `{"n":1,"x":1,"y":2}` || len(changes[0].Reads) != 3 || len(changes[1].Reads) != 3 { // the draft was found absent
+		if len(changes) != 2 || string(changes[1].Value) != `{"n":1,"x":1,"y":2}` || len(changes[0].Reads) != 3 || len(changes[1].Reads) != 2 { // the first has the draft's absence
 			t.Errorf("it made %v", changes)
 		}
 	})

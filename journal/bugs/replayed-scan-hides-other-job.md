@@ -14,6 +14,6 @@ Now a rollback's trace passes over the reads of its own replay's resolves (`trac
 
 That alone settles a total of over 1,000 newly scanned rows. It does not help with the versions under a job's overwrites, to which no real read leads. Where those do not fit, `replay/widen.go` declares the ones that were current at one moment as one scan. Another rollback may then list the set for a key that lies between them.
 
-Random days with a second job then showed one more hole, in 2 of 40. A reader of a stray ran again, made a new scan, and saved the same value, so it got no resolve to declare the scan. Such a value now counts as swayed, and its readers join the set. Before both fixes, 10 of the 40 failed.
+Random days with a second job then showed one more hole, in 2 of 40. A reader of a stray ran again, made a new scan, and saved the same value, so it got no resolve to declare the scan. Such a value now counts as swayed, and its readers join the set. Before both fixes, at least 10 of the 40 failed.
 
 Tests: `replay.TestAnotherJobsDeletionIsFlaggedWhereverAReplayCarriesAScanOfIt`, three of whose four cases failed before, and `TestATotalOfOverAThousandNewReadsIsSettledAndStillTraced`.

@@ -13,7 +13,8 @@ import (
 type Joint struct {
 	ID      TxnID
 	Members int
-	// Reads come from SortRefs. Each member declares them, so that taint reaches all if it reaches one.
+	// Reads come from SortRefs. Each member declares them, so that taint reaches all if it reaches one. Only the first declares
+	// the keys that never existed, which carry none, unless they are a replay's links.
 	Reads []Ref
 	// Keys are all that it writes, and Attempt is as in Change. Only the first member needs them.
 	Keys    []string
@@ -23,7 +24,8 @@ type Joint struct {
 // Join makes c a member. It is about to replace the version head.
 func (j *Joint) Join(c *Change, head hlc.Timestamp) {
 	c.Txn, c.Members = j.ID, j.Members
-	if len(j.Keys) > 0 && c.Key == j.Keys[0] {
+	first := len(j.Keys) > 0 && c.Key == j.Keys[0]
+	if first {
 		if c.Others, c.Attempt = j.Keys[1:], j.Attempt; c.Attempt != 0 {
 			c.JointReads = len(j.Reads)
 		}
@@ -33,6 +35,9 @@ func (j *Joint) Join(c *Change, head hlc.Timestamp) {
 		return joint
 	})
 	for _, read := range j.Reads {
+		if read.Version == recantpb.NeverExisted && !first && c.Intent.Name != ByReplay {
+			continue
+		}
 		if implied := read == (Ref{c.Key, head}) && !c.Overwrite; !implied || c.JointReads > 0 {
 			c.Reads = append(c.Reads, read)
 		}

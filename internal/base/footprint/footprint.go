@@ -31,10 +31,14 @@ func OfWrite(write *recantpb.Write, subject string, old int) Size {
 	return s
 }
 
-// OfReads returns the size of the reads that each of some writes declares.
+// OfReads returns the size of the reads that each of some writes declares. Only the first has those of keys that never existed.
 func OfReads(reads []change.Ref, writes int) (s Size) {
 	for _, read := range reads {
-		s.Notes += writes * (len(read.Key) + readOverheadBytes)
+		copies := writes
+		if read.Version == recantpb.NeverExisted {
+			copies = min(writes, 1)
+		}
+		s.Notes += copies * (len(read.Key) + readOverheadBytes)
 	}
 	return s
 }

@@ -96,7 +96,7 @@ func (x *session) retryOverflow(g *graph) {
 }
 
 func (p part) fits() bool {
-	size, reads := footprint.OfReads(p.sources, len(p.together)), len(p.sources)+len(p.ranges)
+	size, reads := footprint.Size{Notes: len(p.together) * footprint.OfReads(p.sources, 1).Notes}, len(p.sources)+len(p.ranges)
 	for _, scan := range p.ranges {
 		size.Notes += len(p.together) * scan.Proto().SizeVT()
 	}

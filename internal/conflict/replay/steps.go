@@ -37,8 +37,9 @@ type step struct {
 	members   int
 	met, torn bool
 	// declared is all that it read by key, each key's newest version last.
-	declared []declaredRead
-	lists    []*rows
+	declared    []declaredRead
+	hasAbsences bool
+	lists       []*rows
 
 	done    bool
 	waiters []*step
@@ -164,11 +165,6 @@ func (g *graph) evaluate(s *step) {
 // compareAll looks at all that the step read the first time, so that whatever is missing is loaded together.
 func (e *evaluation) compareAll() {
 	s := e.step
-	if s.declared == nil {
-		for _, read := range change.SortRefs(change.AppendRefs(nil, s.first.Reads)) {
-			s.declared = append(s.declared, declaredRead{e.line(read.Key), uint64(read.Version)})
-		}
-	}
 	for _, l := range s.keys {
 		if !e.reach(l, s.commit-1) {
 			e.delay.load = true
@@ -176,6 +172,7 @@ func (e *evaluation) compareAll() {
 			s.torn = true
 		}
 	}
+	e.learnReads()
 	for _, read := range s.declared {
 		e.compare(read.line, s.readMoment(read), read.version)
 	}
@@ -189,6 +186,30 @@ func (e *evaluation) compareAll() {
 		}
 	}
 }
+
+// learnReads adds to what the step is known to have read. Of a transaction's changes, only the first has the keys that never existed.
+func (e *evaluation) learnReads() {
+	s, leader := e.step, e.first
+	for _, l := range s.keys {
+		if made := l.actual(s.commit); made.GetCommit() == s.commit && slices.ContainsFunc(made.Reads, isAbsence) {
+			leader = made
+			break
+		}
+	}
+	if s.declared != nil && (s.hasAbsences || leader == s.first) {
+		return
+	}
+	reads := change.AppendRefs(nil, s.first.Reads)
+	if leader != s.first {
+		reads = change.AppendRefs(reads, slices.DeleteFunc(slices.Clone(leader.Reads), func(read *recantpb.Ref) bool { return !isAbsence(read) }))
+	}
+	s.declared, s.hasAbsences = nil, slices.ContainsFunc(leader.Reads, isAbsence)
+	for _, read := range change.SortRefs(reads) {
+		s.declared = append(s.declared, declaredRead{e.line(read.Key), uint64(read.Version)})
+	}
+}
+
+func isAbsence(read *recantpb.Ref) bool { return read.Version == recantpb.NeverExisted }
 
 // mayDiffer reports whether a key's good value at a moment may not be the stored one.
 func (l *line) mayDiffer(moment uint64, d *delay) bool {

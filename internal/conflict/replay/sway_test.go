@@ -197,3 +197,31 @@ func TestALaterReplayLeavesAloneTheStraysOfOneThatWasUndone(t *testing.T) {
 	b.replay(id, fns, client.ReplayOptions{}, 0, "")
 	b.want("payout", "", "out", "0")
 }
+
+func TestAnAbsenceIsFoundThroughAnyChangeOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"", "p/{1}/"} {
+		t.Run("under "+prefix, func(t *testing.T) {
+			b := open(t, 1)
+			b.must(b.Partition(b.ctx, "p/"))
+			b.overcharge("ann")
+			create := unlessOvercharged(copying("premium/ann", prefix+"payout"))
+			note := func(tx *client.Tx, _ []byte) error {
+				found, err := tx.GetMany([]string{prefix + "payout"})
+				if _, peekErr := tx.Peek("account/ann"); err != nil || peekErr != nil {
+					return cmp.Or(err, peekErr)
+				}
+				paid := fmt.Append(nil, found[0].Exists())
+				return cmp.Or(tx.Put(prefix+"z", paid), tx.Put(prefix+"m", paid), tx.Put(prefix+"a", paid))
+			}
+			b.run("create", create, "", 0)
+			b.set("bad", "account/ann", "1000.00") // so the note is a conflict, with nothing wrong in what it read
+			b.run("", note, "", 0)
+			report, err := b.Replay(b.ctx, b.undo("bad"), client.Functions{"create": create}, client.ReplayOptions{})
+			if b.must(err); len(report.LeftOpen) != 4 {
+				t.Errorf("it left %v", report.LeftOpen)
+			}
+			b.want(prefix+"payout", "")
+		})
+	}
+}

@@ -132,7 +132,7 @@ func testEveryReplyHasAReadSet(c caller) {
 	c.on(2).patch(patched.Key, object{"patch": 2, "if_version": patched.Version, "read_sets": []string{snapshot}}).ok()
 	c.batch(object{"op": "delete", "key": deleted.Key, "overwrite": true, "read_sets": []string{snapshot, snapshot}})
 
-	same(c.T, "the patch's reads", c.history().newest(patched.Key).Reads, []ref{patched.ref(), deletion, bad})
+	same(c.T, "the patch's reads", c.history().newest(patched.Key).Reads, []ref{patched.ref(), deletion, bad, {Key: c.name("never"), Version: "0000000000000001"}})
 	same(c.T, "the causes", c.derivedBy(c.everythingBy("job")), map[string]ref{
 		c.name("get"): bad, c.name("404"): deletion, patched.Key: deletion, deleted.Key: deletion,
 	})

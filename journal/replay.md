@@ -24,6 +24,7 @@ None of the other options was built, so there are no numbers for them.
 A rerun may write a key that the first run did not. The trace has flagged none of that key's later readers. So they are looked up, in the index of reads and among the scanners, and become steps. All the keys that are swayed so are one set, since no list would remember a part that a crash left out.
 
 - **A read of a key that never existed left no trace,** so its reader could not be found. [All work now declares it](bugs/replay-misses-reader-of-absent-record.md) as version 1.
+- **A reader that comes out the same** still counts as swayed if its value now has other sources, so that [a resolve declares them](bugs/replayed-scan-hides-other-job.md). Sets with strays are larger for that.
 - **A later batch must find an earlier stray,** as it may need that key's value from before the resolve. The resolve declares version 1 of the keys that lead to it, and loading it loads those. A dry run keeps the same links in memory.
 - A resolve declares what the rerun newly read, so other rollbacks and later strays find it. Its own rollback's trace [passes over those reads](bugs/replayed-scan-hides-other-job.md).
 

@@ -4,4 +4,6 @@ Open. In `BenchmarkReplay` on idle cores, a clerk's p99 for reads goes from unde
 
 The nodes and the client were in one process, so the first step is to measure it with separate ones. Shorter bursts of resolves did not help. Untried: the collector, as a batch is a large heap full of pointers, and the decoding of replies, which takes no turns.
 
-It has no test, since it shows only in time.
+Some more work takes no turns: `lookup.handleMembersOf`, for up to 20,000 transactions a call, and dividing a batch into sets. None of it is known to be the cause. Four runs on a machine with a load over 100 could tell nothing, as reads took up to 17 ms with no replay.
+
+It has no test, since it shows only in time, and a count of such work would not show this bug.

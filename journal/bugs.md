@@ -278,3 +278,5 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [After splits, `stored_bytes` counts shared history once for each heir](bugs/stored-bytes-counts-shared-history.md).
 - [Saves wait while a split makes its heirs](bugs/saves-wait-for-a-split.md).
 - [A reader that saves after a replay is found only by the next one](bugs/replay-misses-late-reader.md).
+- [One slow share keeps an undo from its aims](bugs/slow-shares-miss-the-undos-aims.md).
+- [A driver that is lost while the groups close repeats the search](bugs/driver-lost-amid-close-repeats-search.md).

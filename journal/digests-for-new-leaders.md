@@ -63,7 +63,7 @@ A leader that was lost before all shares were known used to search its own at on
 | **Only an early one does so** | 8.9 | **20.7** |
 
 Standing in until the log is finished, whatever happens, took the lost zone from 27 s to 38.
-A group also names all of its share before it hears any news, so that its next leader can stand in. By itself that gains nothing, and with scans it made a seed with many losses take 80 times as long, so it is done only without them.
+A group also names all of its share before it hears any news, so that its next leader can stand in. By itself that gains nothing, and with scans it made a seed with many losses take over 50 times as long, so it is done only without them.
 
 The worst of the test's 20 moments is now 13.85 s. **The worst case is no better:** with other victims, one run of 48 took 14.2 s both before and after the first of these changes. [That is open](bugs/slow-shares-miss-the-undos-aims.md).
 

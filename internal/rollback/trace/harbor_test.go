@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -531,6 +532,13 @@ func (u harborUndo) String() string {
 	return fmt.Sprintf("%6.1f s | plan: %v | real: %v", u.seconds(), u.plan, u.started)
 }
 
+func (u harborUndo) within(seconds float64) error {
+	if u.seconds() > seconds {
+		return fmt.Errorf("it took %.2f s, and may take %.2f", u.seconds(), seconds)
+	}
+	return nil
+}
+
 // modelUndo runs one in a bubble of its own. adjust may be nil.
 func modelUndo(t *testing.T, nodes int, d *damage, c harborCase, adjust func(*harbor)) (u harborUndo) {
 	synctest.Test(t, func(t *testing.T) {
@@ -584,17 +592,30 @@ func TestHarborsUndo(t *testing.T) {
 			if plan, took := u.plan, u.seconds(); plan.windows > 0 || plan.found < all || plan.found > all+all/4 && c.zoneCutAt == 0 || calm > 15 || took > 2*calm && !c.cold || took > 3*calm && c.handover || took > 120 {
 				t.Errorf("%v, finding %d of %d versions; calm, it took %.1f s", u, plan.found, all, calm)
 			}
+			if c.cold {
+				knownbug.Shows(t, "slow-shares-miss-the-undos-aims", u.within(2*calm))
+			}
 		})
 		// The losses begin at other moments too, as one more or less moves a run by five seconds.
 		for first := c.lossEvery; first > 0 && c.wholeNode && !c.cold; first -= 0.25 {
 			t.Run(fmt.Sprintf("%s from %.2f s", c.name, first), func(t *testing.T) {
 				beside(t)
-				if u := modelUndo(t, 72, d, c, func(h *harbor) { h.nextLoss = first }); u.seconds() > 2*calm.seconds() {
-					t.Errorf("it took %.2f s, and calm %.2f", u.seconds(), calm.seconds())
+				if err := modelUndo(t, 72, d, c, func(h *harbor) { h.nextLoss = first }).within(2 * calm.seconds()); err != nil {
+					t.Error(err)
 				}
 			})
 		}
 	}
+}
+
+func TestHarborsUndoOnThirtyNodes(t *testing.T) {
+	atFullSize(t)
+	beside(t)
+	d, broken := newDamage(60, harborTargets), error(nil)
+	for seed := range uint64(3) {
+		broken = errors.Join(broken, modelUndo(t, 30, d, harborCases[0], func(h *harbor) { h.seed = 1 + seed }).within(15))
+	}
+	knownbug.Shows(t, "slow-shares-miss-the-undos-aims", broken)
 }
 
 // With a hundredth of the damage, the faults come at once. The driver's own post runs the calls side by side, and the agenda repeats them exactly.

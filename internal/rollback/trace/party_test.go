@@ -14,6 +14,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
@@ -205,6 +206,34 @@ func TestASearchOutlastsItsDriver(t *testing.T) {
 		}
 		checkChain(t, w, c.byScans)
 	}
+}
+
+func TestADriverThatIsLostAmidTheCloseRepeatsNoChain(t *testing.T) {
+	first, replace := context.WithCancel(t.Context())
+	defer replace()
+	w, _ := searchedChain(format.Newest, false, func(*group, *pb.StepRequest) {})
+	d := w.driver(t)
+	d.Cluster = &stalling{world: w, stalls: func(g cluster.GroupID, req *pb.StepRequest) bool {
+		if g == 3 && w.groups[0].asked.GetDo() == pb.StepRequest_CLOSE {
+			replace()
+		}
+		return g == 3 && req.GetDo() == pb.StepRequest_CLOSE
+	}}
+	if err := d.Advance(first, chainEnd, true, func() {}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first driver ended with %v", err)
+	}
+	w.groups[2].lose() // it is the driver's own
+	d, w.calls = w.driver(t), 0
+	d.Inherited = true
+	if err := d.Advance(t.Context(), chainEnd, true, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if w.calls > chainHops/2 {
+		broken = fmt.Errorf("the next driver took %d calls for a chain of %d hops", w.calls, chainHops)
+	}
+	checkChain(t, w, false)
+	knownbug.Shows(t, "driver-lost-amid-close-repeats-search", broken)
 }
 
 // History does not change under a search, unless a recovery loses some. A group that then finds more, or less, ends the search.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/store/archive/archivetest"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -242,32 +243,55 @@ func TestAFinishedRollbackMissesNoLateWriteAfterARecovery(t *testing.T) {
 	})
 }
 
+// sentAmidWrites returns the bytes that the nodes send each other over 30 slow writes, after as many more.
+func (s *scenario) sentAmidWrites() (bytes int) {
+	sent := func() (bytes int) {
+		for _, ofOne := range s.sentToPeers() {
+			bytes += ofOne
+		}
+		return bytes
+	}
+	for i := range 60 {
+		if i == 30 {
+			bytes = -sent()
+		}
+		s.write(s.machines[0], 1)
+		time.Sleep(500 * time.Millisecond)
+	}
+	return bytes + sent()
+}
+
 func TestMoreFinishedRollbacksAddLittleTraffic(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {
 		a := &aftermath{scenario: s}
-		sent := func() (bytes int) {
-			for _, ofOne := range s.sentToPeers() {
-				bytes += ofOne
-			}
-			return bytes
-		}
-		sentWith := func(rollbacks int) (bytes int) {
+		sentWith := func(rollbacks int) int {
 			for n := len(a.rollbacks); n < rollbacks; n++ {
 				a.undo(n)
 			}
-			for i := range 60 {
-				if i == 30 {
-					bytes = -sent()
-				}
-				s.write(s.machines[0], 1)
-				time.Sleep(500 * time.Millisecond)
-			}
-			return bytes + sent()
+			return s.sentAmidWrites()
 		}
 		if few, many := sentWith(5), sentWith(60); many > few*11/10 {
 			t.Errorf("the nodes sent each other %d bytes with 5 finished rollbacks, and %d with 60", few, many)
 		}
+	})
+}
+
+func TestMorePlansThatMarkAddLittleTraffic(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, withGroups(oneGroup(3), 3, 6), func(s *scenario) {
+		s.planAndMark(1)
+		sentWithMore := func(plans int) int {
+			for range plans {
+				answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, DryRun: true, Mark: true})
+			}
+			return s.sentAmidWrites()
+		}
+		var broken error
+		if few, many := sentWithMore(1), sentWithMore(18); many > few*11/10 {
+			broken = fmt.Errorf("the nodes sent each other %d bytes with 2 plans, and %d with 20", few, many)
+		}
+		knownbug.Shows(t, "many-traces-delay-marks", broken)
 	})
 }
 

@@ -8,7 +8,7 @@ Replay once more when such work has ended.
 
 It was worse in two ways. `replay/late.go` has both fixes.
 
-- **No later replay found the reader,** since a replay began only from open conflicts. It now also begins from the links of the earlier replays' resolves, unless those have been undone. So it calls the functions of those sets again.
+- **No later replay found the reader,** since a replay began only from open conflicts. It now also begins from the links of the earlier replays' resolves, unless those have been undone. So it calls the functions of those sets again, and acts only on a set with a late reader. At first it acted on all, and a function that had been changed or left out then altered what was settled.
 - **A reader with no intent that committed during the replay was found, and then dropped.** Its set had been written, so no conflict was left to stay open. Its keys now get a flag: a resolve that keeps the value and declares a bad version, which the trace takes for a tainted repair. That is an ordinary conflict. A later replay passes through the flag if it can run the reader.
 
 A flag cannot be written outside the token's prefixes. Nor does it open a conflict if the reader's own key is the only damaged one that led to the stray, though the report names that key.

@@ -66,6 +66,8 @@ type line struct {
 	changes []*pb.Entry
 	at      map[uint64]*pb.Entry
 	onset   uint64
+	// replayedAt is when a replay last settled the key, unless that has been undone.
+	replayedAt uint64
 	// strays have written the key in some run, and did not the first time. They ascend.
 	strays []*step
 	// links are the keys that its resolves name, which must be loaded with it.

@@ -74,17 +74,24 @@ func isUndone(v *index.View, resolve *change.Change) (bool, error) {
 	return version < resolve.Version, err
 }
 
-// isReplayed reports whether a replay's resolve of the key still stands.
-func (l *line) isReplayed() bool {
-	var first uint64
-	for _, e := range l.changes {
-		if e.Run != "" && first == 0 {
-			first = e.Version
-		} else if e.Op == recantpb.Op_OP_REVERT && e.Restores < first {
-			first = 0
+// lastReplay returns the commit time of the key's last resolve by a replay that still stands, or zero.
+func (l *line) lastReplay() uint64 {
+	standing := uint64(hlc.Max)
+	for _, e := range slices.Backward(l.changes) {
+		switch {
+		case e.Version > standing:
+		case e.Run != "":
+			return e.Commit
+		case e.Op == recantpb.Op_OP_REVERT:
+			standing = e.Restores
 		}
 	}
-	return first != 0
+	return 0
+}
+
+// isLate reports whether the step is a late reader that no replay has settled.
+func (s *step) isLate() bool {
+	return s.readTooSoon && slices.ContainsFunc(s.keys, func(l *line) bool { return l.replayedAt < s.commit })
 }
 
 // isAstray reports whether a key has no conflict, though a stray has made its value wrong or doubtful, and nobody has decided on that.

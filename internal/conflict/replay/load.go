@@ -240,6 +240,7 @@ func (g *graph) learn(l *line, answer *pb.Line) {
 		g.untraced = append(g.untraced, l)
 	}
 	l.base, l.changes, l.onset, l.links = answer.Base, answer.Changes, answer.Onset, slices.Clone(g.links[l.key])
+	l.replayedAt = l.lastReplay()
 	for _, e := range l.changes {
 		if e.Tainted && !e.Target || l.onset != 0 && e.Version >= l.onset {
 			g.addStep(l, e)

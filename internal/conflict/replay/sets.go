@@ -27,6 +27,8 @@ type set struct {
 	obstacle *obstacle
 	basis
 	swayed bool
+	// One that was settled before is left alone, whatever the functions now say, unless it is due: it has a conflict or a late reader.
+	settledBefore, due bool
 	// replayed says that some of its swayed keys have been written. astray and witnesses are for its flags.
 	replayed  bool
 	astray    []*line
@@ -102,7 +104,7 @@ func (g *graph) sets() (sets []*set) {
 	for i, s := range g.order {
 		if homes[i] != nil {
 			into := setOf(homes[i])
-			if s.addsReads() {
+			if into.due = into.due || s.isLate(); s.addsReads() {
 				into.origins = append(into.origins, origin{s, false})
 			}
 			for _, out := range s.outputs {
@@ -121,13 +123,19 @@ func (g *graph) sets() (sets []*set) {
 			setOf(l).add(g, l)
 		}
 	}
-	return slices.DeleteFunc(sets, func(s *set) bool { return len(s.lines)+len(s.astray) == 0 })
+	for _, l := range g.all {
+		if s := l.root().set; s != nil && l.replayedAt != 0 {
+			s.settledBefore = true
+		}
+	}
+	return slices.DeleteFunc(sets, func(s *set) bool { return len(s.lines)+len(s.astray) == 0 || s.settledBefore && !s.due })
 }
 
 func (s *set) add(g *graph, l *line) {
 	l.final = g.good(l, g.scope.AsOf, new(delay))
 	s.obstacle, s.swayed = cmp.Or(s.obstacle, l.final.unknown), s.swayed || l.everSwayed
-	if s.replayed = s.replayed || l.everSwayed && l.isReplayed(); l.isAstray() {
+	s.due = s.due || l.onset != 0 || l.obstacle == tooMuch // a smaller batch may tell
+	if s.replayed = s.replayed || l.everSwayed && l.replayedAt != 0; l.isAstray() {
 		s.astray = append(s.astray, l)
 	}
 	for _, reader := range l.readers {

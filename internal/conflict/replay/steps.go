@@ -58,6 +58,8 @@ type result struct {
 	failure *obstacle
 	// swayedBy are the inputs that were swayed.
 	swayedBy []*line
+	// readTooSoon says that a replay has since written one of those.
+	readTooSoon bool
 	basis
 }
 
@@ -116,7 +118,7 @@ type evaluation struct {
 func (e *evaluation) input(l *line, moment uint64) value {
 	v := e.good(l, moment, &e.delay)
 	if e.failure = cmp.Or(e.failure, v.unknown); v.swayed {
-		e.swayedBy = append(e.swayedBy, l)
+		e.swayedBy, e.readTooSoon = append(e.swayedBy, l), e.readTooSoon || l.replayedAt > moment
 	}
 	if e.noteOrigin(v, v.stray || v.detached); v.detached && v.source != 0 {
 		e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(v.source)})

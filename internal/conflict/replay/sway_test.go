@@ -225,3 +225,23 @@ func TestAnAbsenceIsFoundThroughAnyChangeOfItsTransaction(t *testing.T) {
 		})
 	}
 }
+
+func TestALaterReplayLeavesWhatIsSettledWhateverItsFunctionsSay(t *testing.T) {
+	t.Parallel()
+	b, count := open(t, 1), counting("payout", "count")
+	b.overcharge("ann")
+	b.run("pay", pay, "", 0)
+	b.run("count", count, "", 0)
+	id := b.undo("bad")
+	b.replay(id, client.Functions{"pay": pay, "count": count}, client.ReplayOptions{}, 3, "")
+	b.run("", copying("payout", "copy"), "", 0)
+	for _, fns := range []client.Functions{
+		{"pay": pay},
+		{"pay": unlessOvercharged(copying("account/ann", "payout")), "count": count},
+		{"pay": unlessOvercharged(copying("account/ann", "other")), "count": count},
+	} {
+		b.replay(id, fns, client.ReplayOptions{}, 0, "")
+		b.want("payout", "10.10", "count", "1", "copy", "10.10", "other", "")
+		b.wantOpen(id, 0)
+	}
+}

@@ -3,7 +3,10 @@ package store
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,5 +67,32 @@ func TestADroppedGroupFailsItsReadersAndComesBackEmpty(t *testing.T) {
 		unnamed := must(Open(d.crash(disk), testDir, nil, tiny))(t)
 		d.checkAll(t, unnamed.Group(old.id), log[10].after)
 		check(t, unnamed.Close())
+	}
+}
+
+// slowReader makes the writing of a copy's rows take longer than a burst.
+type slowReader struct{ io.Reader }
+
+func (r slowReader) Read(p []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return r.Reader.Read(p)
+}
+
+func TestOnlyAnUrgentCopyIsWrittenWithNoRests(t *testing.T) {
+	for _, urgent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			from, _ := newDice(1).lead(t, newDisk(t), 5)
+			var rested atomic.Bool
+			opts := tiny
+			opts.Rest = func(time.Duration) { rested.Store(true) }
+			to := openStore(t, newDisk(t), opts).Group(from.id)
+			var stream io.Reader = slowReader{exportFor(t, from, to)}
+			if urgent {
+				stream = Urgent{stream}
+			}
+			check(t, to.Import(stream, 0))
+			same(t, "the place", to.Applied(), from.Applied())
+			same(t, "it rested", rested.Load(), !urgent)
+		})
 	}
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/live"
 )
 
+// Urgent marks a copy whose group is short of a vote until it has arrived. The rows of any other are written with rests, and take five times as long.
+type Urgent struct{ io.Reader }
+
 // Import replaces the group with a copy from Export, atomically and durably, and so repairs it. It
 // refuses a copy that ends below index atLeast, or below Applied, since readers rely on what they
 // have seen. A refused or broken copy leaves the group as it was, but the next one
@@ -30,6 +33,9 @@ func (g *Group) Import(r io.Reader, atLeast uint64) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, batch.Close()) }()
+	if _, urgent := r.(Urgent); urgent {
+		batch.Hurry()
+	}
 	var arrival *live.Arrival
 	var spliced *[columnCount]column.Extent
 	list := g.manifest

@@ -159,8 +159,8 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 	if r.host.disk.full() {
 		return r.host.errDiskFull()
 	}
-	call := r.host.Peers.Call
-	if onlyMoving(r.host.Layout(), r.id, r.host.Self, r.host.Peers.Silent) {
+	call, canWait := r.host.Peers.Call, onlyMoving(r.host.Layout(), r.id, r.host.Self, r.host.Peers.Silent)
+	if canWait {
 		call = r.host.Peers.CallGently
 	}
 	req := r.describeHistory()
@@ -179,7 +179,11 @@ func (r *Replica) fetchCopy(ctx context.Context, source cluster.NodeID) error {
 	downloading, stop := context.WithCancel(ctx)
 	var done sync.WaitGroup
 	done.Go(func() { out.CloseWithError(d.writeTo(downloading, out)) })
-	err := r.store.Import(whileRoom{r.host, in}, req.Index)
+	var arriving io.Reader = whileRoom{r.host, in}
+	if !canWait {
+		arriving = store.Urgent{Reader: arriving}
+	}
+	err := r.store.Import(arriving, req.Index)
 	stop()
 	in.CloseWithError(nil)
 	done.Wait()

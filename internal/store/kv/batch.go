@@ -18,6 +18,7 @@ type Batch struct {
 	db     *DB
 	path   string
 	writer *sstable.Writer // nil once finished
+	pacer  *pacer
 	key    []byte
 	value  []byte
 }
@@ -33,10 +34,14 @@ func (db *DB) NewBatch() (*Batch, error) {
 		db.users.Done()
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(pacedFile{file, db.newPacer()}, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	pacer := db.newPacer()
+	file = vfs.NewSyncingFile(pacedFile{file, pacer}, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	opts := db.opts.MakeWriterOptions(0, db.pebble.TableFormat())
-	return &Batch{db: db, path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
+	return &Batch{db: db, path: path, pacer: pacer, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)}, nil
 }
+
+// Hurry has the table written with no rests. Between its bursts it only lets all else that can run go first. It precedes any Set.
+func (b *Batch) Hurry() { b.pacer.hurried = true }
 
 // Set adds one key or, given no value, deletes it.
 func (b *Batch) Set(space Space, key, value string) error {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbor-mutual/recant/internal/sched/cpu"
 )
 
 // Writing a table takes a core for up to seconds, and a cluster's nodes tend to do it at the same
@@ -42,7 +44,8 @@ type pacer struct {
 	db    *DB
 	began time.Time
 	// owed is the rest that it has earned and not had. So rests that end early move its work, and never slow it.
-	owed time.Duration
+	owed    time.Duration
+	hurried bool
 }
 
 func (db *DB) newPacer() *pacer { return &pacer{db: db, began: time.Now()} }
@@ -50,6 +53,11 @@ func (db *DB) newPacer() *pacer { return &pacer{db: db, began: time.Now()} }
 // pace rests if a burst is over.
 func (p *pacer) pace() {
 	if worked := time.Since(p.began); worked > burstLength && !p.db.unpaced.Load() && !p.db.behind.Load() && p.db.hurried.Load() == 0 {
+		if p.hurried {
+			cpu.AwaitIdle()
+			p.began = time.Now()
+			return
+		}
 		until := time.Now().Add(min(p.owed+restPerBurst*min(worked, 2*burstLength), longestRest))
 		p.db.rest(time.Until(until))
 		p.began, p.owed = time.Now(), max(time.Until(until), 0)

@@ -23,6 +23,8 @@ const (
 	leastBusy = 0.6
 	// Waits of under tellingWait show only that a node is no busier than that.
 	tellingWait = 0.15
+	// A node that leads nothing, as while it catches up, shows only that it has idleSpeed or more.
+	idleSpeed = cluster.UsualSpeed * followingPart / leastBusy / (1 + followingPart)
 	// A node holds the others up if batches wait there for pressedWait of the time, and pressedBy more than at the mean node, both lately and now.
 	pressedWait, pressedBy = 0.6, 0.2
 	// A checkpoint or a compaction fills any node for a few seconds. So each span is only a part of how a node has lately been,
@@ -76,6 +78,10 @@ type Gauge struct {
 
 // Next returns the speeds that follow from those in force and one more span, or nil if they stand.
 func (g *Gauge) Next(speeds cluster.Speeds, span Efforts) cluster.Speeds {
+	span = maps.Clone(span)
+	maps.DeleteFunc(span, func(id cluster.NodeID, e Effort) bool {
+		return e.Work == 0 && e.Waited < tellingWait && float64(speeds.Of(id)) > idleSpeed
+	})
 	before, last := g.lately, g.last
 	g.last = span
 	g.lately, g.calm, g.rested = Efforts{}, g.calm+1, g.rested+1

@@ -155,3 +155,21 @@ func TestALargeClustersSlowestNodesLeadLess(t *testing.T) {
 	r.require("three slow nodes", 20*time.Second, 10, 0.8)
 	r.require("they stay slow", time.Minute, 4, 0.8)
 }
+
+// While they catch up, the zone's nodes lead nothing and no batch waits there. That says nothing of anyone's speed.
+func TestAZoneThatCatchesUpChangesNoSpeed(t *testing.T) {
+	for seed := range uint64(5) {
+		r := newRace(t, 9, 72, seed)
+		r.lose(inOrder, aZone...)
+		r.require("a zone is lost", time.Minute, 0, 0.99)
+		r.bringBack(aZone...)
+		for _, id := range aZone {
+			r.unready[id] = true
+		}
+		r.require("it catches up", 8*time.Second, 0, 0)
+		clear(r.unready)
+		if r.require("it leads again", 8*time.Second, 24, 0.99); len(r.Relief.Speeds) > 0 {
+			t.Errorf("like nodes have the speeds %v", r.Relief.Speeds)
+		}
+	}
+}

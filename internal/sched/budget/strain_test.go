@@ -2,8 +2,11 @@ package budget
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 )
 
 // swamp keeps a queue of batches that would take 64 ms, until the test ends.
@@ -91,5 +94,24 @@ func TestJobsThatAreFarBehindGetTwiceTheirReserve(t *testing.T) {
 		if worked := b.work(t, b.Start(batch, ""), b.Start(Trace, ""), b.Start(Rollback, "")); !near(worked[0], worked[2]) {
 			t.Errorf("they worked for %v", worked)
 		}
+	})
+}
+
+// People and replication leave 30% of the core, and the jobs need half of that. The rest would do for the undo and a returning node's log.
+func TestJobsThatAreFarBehindGetHalfOfWhatPeopleLeave(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		b := simulated(1)
+		b.machine.awaitIdle = func() {
+			if b.awaitIdle(); t.Context().Err() == nil {
+				b.compute(itemLength * 7 / 3)
+			}
+		}
+		b.strain.until = time.Now().Add(runLength)
+		worked := b.work(t, b.Start(batch, ""), b.Start(Trace, ""), b.Start(Rollback, ""), b.Start(Copy, ""))
+		var broken error
+		if others := worked[1] + worked[2] + worked[3]; worked[0] < others*9/10 {
+			broken = fmt.Errorf("the jobs worked for %v, and the others for %v", worked[0], others)
+		}
+		knownbug.Shows(t, "undos-outweigh-jobs-that-are-behind", broken)
 	})
 }

@@ -280,3 +280,6 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A reader that saves after a replay is found only by the next one](bugs/replay-misses-late-reader.md).
 - [One slow share keeps an undo from its aims](bugs/slow-shares-miss-the-undos-aims.md).
 - [A driver that is lost while the groups close repeats the search](bugs/driver-lost-amid-close-repeats-search.md).
+- [An emptied node rested while its groups were short of a vote](bugs/first-copies-rest.md).
+- [A returning zone was taken for slow](bugs/returning-zone-is-taken-for-slow.md).
+- [Undos outweigh jobs that are far behind](bugs/undos-outweigh-jobs-that-are-behind.md).

@@ -71,6 +71,7 @@ func (s *site) interview() (answers []answer) {
 	ask("Get", present, new(pb.GetResponse))
 	ask("ListSuspensions", &pb.ListSuspensionsRequest{}, new(pb.ListSuspensionsResponse))
 	ask("GetSecondOperator", &pb.GetSecondOperatorRequest{}, new(pb.SecondOperator))
+	ask("ListGuards", &pb.ListGuardsRequest{}, new(pb.GuardList))
 	ask("ListPartitions", &pb.ListPartitionsRequest{}, new(pb.PartitionList))
 	ask("Query", &pb.QueryRequest{Index: "balances", From: []byte(`0`), Limit: all}, new(pb.ScanResponse))
 

@@ -113,9 +113,12 @@ func checkArchive(t *testing.T, archive string) {
 			return len(must(filepath.Glob(filepath.Join(dir, clusterDir, "*", "data", "store", "history", "[0-9]", "live"))))
 		}
 		all := len(must(filepath.Glob(filepath.Join(dir, clusterDir, "*", "data", "store", "history", "[0-9]"))))
-		began := time.Now()
+		had, began := 0, time.Now()
+		if n.Format >= 5 { // the replicas that gave the images have one
+			had = parts()
+		}
 		s := start(t, filepath.Join(dir, clusterDir), n.AdminToken, store.Options{SettleTime: time.Minute})
-		if took := time.Since(began); took > 3*time.Second || parts() > 0 || all == 0 {
+		if took := time.Since(began); took > 3*time.Second || parts() != had || had >= all {
 			t.Errorf("the cluster was whole after %v, with %d live states for %d replicas", took, parts(), all)
 		}
 		for ; parts() < all; time.Sleep(time.Second) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type notes struct {
 	Undone, Plan string
 	// Fees is a complete rollback of transactions. Archives before format 3 have none.
 	Fees string
+	// Marked is a plan that marks its damage, and Replayed a rollback that is half replayed. Archives before format 5 have neither.
+	Marked, Replayed string
 	// Tainted is a version that rate-fix-7 wrote.
 	Tainted client.Ref
 	// Repeatable has the results of the writes in repeatable.
@@ -110,15 +113,20 @@ func (s *site) resolve(rollback, key string, action pb.ResolveAction, value []by
 func writeStory(t *testing.T, dir string) *notes {
 	_, token, err := node.Init(vfs.Default, node.InitOptions{Dir: filepath.Join(dir, clusterDir), Nodes: members(), Groups: 2})
 	check(err)
-	s := start(t, filepath.Join(dir, clusterDir), token, store.Options{BlockBytes: 512, SegmentBytes: 2 << 10}) // so that some are sealed
+	// These sizes make the stores seal segments and compress fragments.
+	s := start(t, filepath.Join(dir, clusterDir), token, store.Options{BlockBytes: 512, SegmentBytes: 2 << 10, MemoryBytes: 1})
 	ctx, n := t.Context(), &notes{AdminToken: token, Format: cluster.Supported.Newest}
 
 	s.writeRecords()
 	s.keepBooks(n)
 	s.haveBadDay(n)
+	s.setGuards()
+	s.markDamage(n)
+	s.replayHalf(n)
 	n.TailAfter = uint64(s.After())
 	s.administer(n)
-	must(backup.Take(ctx, s.Backups(), backups(dir), false, new(backup.Progress)))
+	first := must(backup.Take(ctx, s.Backups(), backups(dir), false, new(backup.Progress)))
+	must(backup.TakeImages(ctx, s.Backups(), first, true, new(backup.Progress)))
 	s.write(put("ann", "note/last", `"checkpointed"`))
 	time.Sleep(31 * time.Second) // the stores checkpoint
 
@@ -129,12 +137,17 @@ func writeStory(t *testing.T, dir string) *notes {
 	s.wantCounts(typos, &pb.RollbackCounts{Targets: 10, Keys: 10, Reverted: 9, Conflict: 1, Open: 1})
 	s.resolve(n.Undone, policy(4), pb.ResolveAction_RESOLVE_ACTION_KEEP, nil)
 	s.payInterest()
+	for i := range 4 { // a fragment of this size is compressed whole, unless it fills a block
+		s.write(client.Write{Op: client.OpPut, Key: fmt.Sprint("note/wordy", i), Value: []byte(`1`), Reason: strings.Repeat("again ", 125)})
+	}
 	n.Repeatable = s.write(repeatable...)
 
 	n.Checkpoint = must(s.Evidence().CreateCheckpoint(ctx, &pb.CreateCheckpointRequest{})).Document
 	n.Key = must(s.Evidence().GetSigningKey(ctx, &pb.GetSigningKeyRequest{})).Key
 	n.Answers = s.interview()
-	must(backup.Take(ctx, s.Backups(), backups(dir), false, new(backup.Progress)))
+	if images, newer := must(backup.Take(ctx, s.Backups(), backups(dir), false, new(backup.Progress))).Imaged(); images == 0 || newer == 0 {
+		t.Errorf("the last backup has %d bytes of images, and %d of history after them", images, newer)
+	}
 	s.crash()
 	n.Time = time.Now()
 	return n
@@ -235,6 +248,9 @@ func (s *site) carryOn(n *notes) {
 	s.wantFields(policy(policies-1), `"premium":1200,"tax":0`)
 	if n.Fees != "" {
 		s.carryOnWithBooks(n)
+	}
+	if n.Marked != "" {
+		s.carryOnWithSafeguards(n)
 	}
 	s.wantIntact(n)
 }

@@ -283,3 +283,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [An emptied node rested while its groups were short of a vote](bugs/first-copies-rest.md).
 - [A returning zone was taken for slow](bugs/returning-zone-is-taken-for-slow.md).
 - [Undos outweigh jobs that are far behind](bugs/undos-outweigh-jobs-that-are-behind.md).
+- [Reads of absent keys got programs of 0.4.0 refused](bugs/absences-refuse-old-programs.md).

@@ -11,7 +11,7 @@ A read of a key that had never existed was stored only for work with an intent, 
 | Store it for all work | Chosen |
 
 - **Work that only creates pays nothing.** The absence of a key that the same write or transaction writes is not stored (`records/absent.go`), since a replay looks at all that key's changes anyway. A write that declares no read does no more than before.
-- **Other work pays for one more read,** which counts toward a write's 1,000. Only a transaction's first change stores it, as it carries no taint. On every change, 128 writes with 1,000 such checks passed the limit on size, and the spec's test of that failed.
+- **Other work pays for one more read,** [up to about 1 KiB](absences-refuse-old-programs.md). Only a transaction's first change stores it, as it carries no taint. On every change, 128 writes with 1,000 such checks passed the limit on size, and the spec's test of that failed.
 - **Older history needs nothing.** Only work with an intent can create a record in a replay, only later readers matter, and intents begin with format 5. By then every node stores these reads. A client of release 0.4.0 still leaves them out of its edits and peeks, like any read that is not declared.
 - **The upgrade rolls.** Release 0.4.0 takes version 1 like any version that never was. It compares a repeated write's reads with the stored ones, so a write's own absence is dropped only after the finalize.
 

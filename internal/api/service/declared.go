@@ -56,6 +56,7 @@ func (c Caller) prepareReads(w *recantpb.Write) error {
 			return err
 		}
 	}
+	readset.TrimAbsences(w, c.claims.Covers)
 	return cmp.Or(
 		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
 		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),

@@ -125,6 +125,9 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest, mostWrites int, 
 	); err != nil {
 		return 0, err
 	}
+	if len(t.Writes) > 0 {
+		shared.Intent = t.Writes[0].GetIntent()
+	}
 	doubts, onPart := readset.CheckPuts(append(slices.Clip(t.Writes), &shared)...)
 	leaveOpen(doubts)
 	if err := cmp.Or(c.prepareReads(&shared), onPart); err != nil {

@@ -29,6 +29,7 @@ func Expand(w *recantpb.Write) error {
 		declared[ref{read.GetKey(), read.GetVersion()}] = true
 	}
 	w.Reads, w.Scans = slices.Clip(w.Reads), slices.Clip(w.Scans) // a batch's writes may share an array
+	versions := 0
 	for _, text := range w.ReadSets {
 		set, err := Decode(text)
 		if err != nil {
@@ -40,9 +41,12 @@ func Expand(w *recantpb.Write) error {
 		for _, read := range set.Refs {
 			if r := (ref{read.Key, read.Version}); !declared[r] {
 				w.Reads, declared[r] = append(w.Reads, read), true
+				if !isAbsence(read) {
+					versions++
+				}
 			}
 		}
-		if len(w.Reads) > recantpb.MaxReads {
+		if versions > recantpb.MaxReads {
 			return errTooMany
 		}
 	}

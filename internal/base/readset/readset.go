@@ -41,7 +41,7 @@ var (
 		"the write declares more than %d reads, which is the limit; a scan of any length counts as one", recantpb.MaxReads)
 )
 
-// OfRecords returns the set for some records. A key that has never existed is in it as recantpb.NeverExisted, and
+// OfRecords returns the set for some records. A key that has never existed is in it as recantpb.NeverExisted while there is room, and
 // one that could not be read is not. A record that came with only some fields, or none, is marked so.
 func OfRecords(records []*recantpb.Record) string {
 	var seen map[ref]bool // only where repeats could make the difference
@@ -52,9 +52,10 @@ func OfRecords(records []*recantpb.Record) string {
 	if i := slices.IndexFunc(records, hasConflict); i >= 0 && records[i].Version != 0 {
 		b = protowire.AppendFixed64(appendMarked(b, records[i].Key, conflicted), records[i].Version)
 	}
+	room := roomAmong(records)
 	for _, r := range records {
 		read := ref{r.Key, max(r.Version, recantpb.NeverExisted)}
-		if r.Version == 0 && (r.Error != nil || r.Key == "") || seen[read] {
+		if seen[read] || r.Version == 0 && (!isAbsent(r) || !room.take(r.Key)) {
 			continue
 		}
 		if seen != nil {

@@ -15,7 +15,7 @@ import (
 func records(n int) []*pb.Record {
 	all := make([]*pb.Record, n)
 	for i := range all {
-		all[i] = &pb.Record{Key: fmt.Sprintf("%0*d", pb.MaxKeyBytes, i), Version: uint64(i + 1)}
+		all[i] = &pb.Record{Key: fmt.Sprintf("%0*d", pb.MaxKeyBytes, i), Version: uint64(pb.NeverExisted + 1 + i)}
 	}
 	return all
 }

@@ -15,6 +15,7 @@ func testReadSets(c caller) {
 		"a range":           testAScanOfARange,
 		"limits":            testReadSetLimits,
 		"prefixes":          testReadSetsKeepToPrefixes,
+		"absent keys":       testAbsentKeysGetNoWriteRefused,
 		"repeats":           testARepeatHasTheSameScans,
 		"random":            testRandomScans,
 	})
@@ -171,6 +172,33 @@ func testReadSetLimits(c caller) {
 		c.put(c.name("no"), object{"value": 1, "scans": []any{scan}}).fails("invalid")
 	}
 	c.get(c.name("no")).fails("not_found")
+}
+
+func testAbsentKeysGetNoWriteRefused(c caller) {
+	setOf := func(keys ...string) string { return c.call("POST", "/v1/read", object{"keys": keys}).ok().readSet() }
+	stored := func(r reply) int { return len(c.audit(filter{Keys: []string{r.ok().Key}})[0].Reads) }
+	keys, absent := c.numbered("k", 1000), c.numbered("none", 3000)
+	c.setAll(keys, 1)
+	same(c.T, "the reads of a few", stored(c.saveWith("few", setOf(absent[:3]...))), 3)
+	same(c.T, "the reads beside the most", stored(c.saveWith("most", setOf(absent[0]), setOf(keys...))), 1000)
+	same(c.T, "the reads amid the most", stored(c.saveWith("amid", setOf(slices.Concat(absent, keys)...))), 1000)
+	many := setOf(absent...)
+	if c.saveWith("many", many).ok(); len(many)*10_000 > 16<<20 {
+		c.Errorf("no full batch could declare a read set of %d bytes", len(many))
+	}
+
+	var outright []object
+	for _, key := range absent[:1500] {
+		outright = append(outright, object{"key": key, "version": "0000000000000001"})
+	}
+	c.put(c.name("edit"), object{"value": 1, "reads": outright}).ok()
+	c.put(c.name("intent"), object{"value": 1, "reads": outright, "intent": object{"name": "f"}}).fails("too_large")
+	writes := []object{{"op": "put", "key": c.name("tx"), "value": 1}}
+	c.call("POST", "/v1/transact", object{"writes": writes, "reads": outright[:500], "intent": object{"name": "f"}}).ok()
+	same(c.T, "the reads with an intent", len(c.audit(filter{Keys: []string{c.name("tx")}})[0].Reads), 500)
+
+	limited := c.granted(object{"subject": c.name("ann"), "roles": []string{"writer"}, "prefixes": []string{c.name("open/")}})
+	same(c.T, "the reads of a limited token", stored(limited.saveWith("open/yes", setOf(absent[0], c.name("open/none")))), 1)
 }
 
 func testReadSetsKeepToPrefixes(c caller) {

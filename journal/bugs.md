@@ -284,3 +284,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [A returning zone was taken for slow](bugs/returning-zone-is-taken-for-slow.md).
 - [Undos outweigh jobs that are far behind](bugs/undos-outweigh-jobs-that-are-behind.md).
 - [Reads of absent keys got programs of 0.4.0 refused](bugs/absences-refuse-old-programs.md).
+- [A guard's breach kept its group from splitting](bugs/breach-of-another-group-stops-splits.md).

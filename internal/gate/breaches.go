@@ -41,36 +41,28 @@ func (g *Gate) NoteOutcome(refusal *recantpb.Error) error {
 	return g.owe(breach.Actor, fmt.Sprintf("the guard %q refused its change to %.100q, as %.300s", refusal.Guard, breach.Key, breach.Why))
 }
 
-// breachesRow sorts after every day's counts. A guard that is made anew under an old name takes the row over.
-func breachesRow(guard *recantpb.Guard) string { return "\xff" + guard.Name }
+// A guard that is made anew under an old name takes the row over.
+func breachesRow(guard *recantpb.Guard) string { return store.BreachRows + guard.Name }
 
 // Breaches returns a group's part of a guard's.
 func Breaches(rows Rows, guard *recantpb.Guard) (*recantpb.GuardBreaches, error) {
-	found, _, err := readBreaches(rows, guard)
-	return found, err
-}
-
-// readBreaches also returns the key that the row goes with, if there is one.
-func readBreaches(rows Rows, guard *recantpb.Guard) (found *recantpb.GuardBreaches, key string, _ error) {
-	found = &recantpb.GuardBreaches{}
+	found := &recantpb.GuardBreaches{}
 	row, err := rows.Row(store.GuardCounts, breachesRow(guard))
 	r := codec.NewReader(row)
-	if row == nil {
-		return found, "", err
-	} else if key = string(r.Bytes()); r.Uvarint() != guard.Since {
-		return found, key, nil
+	if row == nil || r.Uvarint() != guard.Since {
+		return found, err
 	}
-	return found, key, strict.Unmarshal(r.Bytes(), found)
+	return found, strict.Unmarshal(r.Bytes(), found)
 }
 
 func (g *Gate) noteBreach(guard *book.Guard, breach *recantpb.GuardBreach) error {
-	all, key, err := readBreaches(g.w, guard.Guard)
+	all, err := Breaches(g.w, guard.Guard)
 	if err != nil {
 		return err
 	}
 	all.Count, all.Last, breach.At = all.Count+1, breach, uint64(g.w.Upcoming())
 	encoded, err := all.MarshalVT()
-	row := binary.AppendUvarint(codec.AppendBytes(nil, cmp.Or(key, breach.Key)), guard.Since)
+	row := binary.AppendUvarint(nil, guard.Since)
 	g.w.SetRow(store.GuardCounts, breachesRow(guard.Guard), codec.AppendBytes(row, encoded))
 	g.keeper.node.Breached(guard.Name, breach.Mode)
 	return err

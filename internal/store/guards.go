@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -15,12 +16,23 @@ const (
 	OwedSuspensionsRow = "\xffowed"
 )
 
-// GuardCounts counts changes and breaches for guards. Each row's value begins with some record's key, whose heir gets it.
+// GuardCounts counts changes and breaches for guards. A count of changes begins with some record's key, whose heir gets it.
 const GuardCounts Table = 18
 
-func keyOfGuardCount(row Row) (string, bool) {
-	r := codec.NewReader(row.Value)
-	return string(r.Bytes()), true
+// BreachRows begins the rows of breaches, which sort after every day's counts. The first heir gets
+// them, as a transaction's breach is noted in its anchor's group, and may be of another group's key.
+const BreachRows = "\xff"
+
+func divideGuardCounts(_ int, heirOf func(string) int, give func(int, Table, Row)) RowDivider {
+	return func(t Table, row Row) error {
+		heir := 0
+		if !strings.HasPrefix(row.Key, BreachRows) {
+			r := codec.NewReader(row.Value)
+			heir = heirOf(string(r.Bytes()))
+		}
+		give(heir, t, row)
+		return nil
+	}
 }
 
 // Spend counts work that the Writer does not see, as if it had read so many bytes.

@@ -48,7 +48,7 @@ var (
 	})
 	// GuardCountsState is only ever added up over all groups, so each row goes to just one child.
 	GuardCountsState = declare(State{
-		Name: "guards' counts", Table: GuardCounts, Large: true, divide: DivideByKey(keyOfGuardCount),
+		Name: "guards' counts", Table: GuardCounts, Large: true, divide: divideGuardCounts,
 		Split: Divided, Backup: Kept, Restore: Loaded, Recovery: WithTheLog,
 	})
 	RollbacksState = declare(State{

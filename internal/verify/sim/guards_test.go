@@ -202,3 +202,25 @@ func TestARecoveredShardObeysTheGuardsThatItsSurvivorMissed(t *testing.T) {
 		})
 	}
 }
+
+// A transaction's breach is noted in its anchor's group, which may not have the key.
+func TestGroupsSplitAfterAGuardHasRefusedTransactionsAcrossThem(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, fourGroups(), func(s *scenario) {
+		const refused = 8
+		s.guard(&recantpb.Guard{Rule: "after < 10"})
+		for i := range refused {
+			good, bad := guardedWrite(i, "a"), guardedWrite(i, "b")
+			good.IdempotencyKey, bad.IdempotencyKey, bad.Value = nil, nil, []byte("99")
+			_, err := call(s.machines[0], api.Transact, &recantpb.TransactRequest{Writes: []*recantpb.Write{good, bad}, IdempotencyKey: []byte(good.Key)})
+			if recantpb.CodeOf(err) != violates {
+				t.Fatalf("a transaction got %v", err)
+			}
+		}
+		s.splitInto(8)
+		s.awaitGroups(8)
+		if got := answer(s, api.ListGuards, &recantpb.ListGuardsRequest{}).Guards[0].Breaches.GetCount(); got != refused {
+			t.Errorf("after the split, %d of the %d breaches are counted", got, refused)
+		}
+	})
+}

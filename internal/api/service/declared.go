@@ -44,6 +44,7 @@ func (c Caller) prepareReads(w *recantpb.Write) error {
 	if err := checkCount("read sets", len(w.ReadSets), recantpb.MaxBatchItems); err != nil {
 		return err
 	}
+	outright := len(w.Reads)
 	if err := readset.Expand(w); err != nil {
 		return about("read_sets", err)
 	}
@@ -56,7 +57,7 @@ func (c Caller) prepareReads(w *recantpb.Write) error {
 			return err
 		}
 	}
-	readset.TrimAbsences(w, c.claims.Covers)
+	readset.TrimAbsences(w, outright, c.claims.Covers)
 	return cmp.Or(
 		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
 		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),

@@ -42,8 +42,9 @@ func roomAmong(records []*recantpb.Record) absenceRoom {
 	return room
 }
 
-// TrimAbsences drops, from an expanded write with no intent, those that it has no room for or may not declare.
-func TrimAbsences(w *recantpb.Write, mayDeclare func(key string) bool) {
+// TrimAbsences drops, from an expanded write with no intent, those that it has no room for, and those
+// of its read sets that it may not declare. It gave its first reads outright.
+func TrimAbsences(w *recantpb.Write, outright int, mayDeclare func(key string) bool) {
 	if w.Intent != nil || !slices.ContainsFunc(w.Reads, isAbsence) {
 		return
 	}
@@ -53,7 +54,11 @@ func TrimAbsences(w *recantpb.Write, mayDeclare func(key string) bool) {
 			room.reads--
 		}
 	}
-	w.Reads = slices.DeleteFunc(slices.Clone(w.Reads), func(read *recantpb.Ref) bool { // a batch's writes may share an array
-		return isAbsence(read) && (!mayDeclare(read.Key) || !room.take(read.Key))
-	})
+	kept := make([]*recantpb.Ref, 0, len(w.Reads)) // a batch's writes may share an array
+	for i, read := range w.Reads {
+		if !isAbsence(read) || (i < outright || mayDeclare(read.Key)) && room.take(read.Key) {
+			kept = append(kept, read)
+		}
+	}
+	w.Reads = kept
 }

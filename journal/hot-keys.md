@@ -65,7 +65,20 @@ At 9,000 visits offered, with no variant, the key took 25 saves a second, saves'
 ## A door that cannot starve
 
 [A second form](hot-keys-trickle.patch) holds only replies, and only on a busy node. It lets more through whenever its line would take over 1 ms, and background turns wait for it.
-Its tests pass, but **it has not been timed on quiet cores, so it is not in the product.** On cores that were shared with far more work, one run each at 2,500 visits carried 1,463 with it and 1,693 without. Time it first.
+Its tests pass, but **it has not been timed on quiet cores, so it is not in the product.** On cores that were shared with far more work, one run each at 2,500 visits carried 1,463 with it and 1,693 without.
+
+A second try, on `5426a3ea`, again had no quiet cores: a load of 70 to 120 on 32. The nodes had four and the drill two, with 100,000 records, for 10 s through gRPC. The builds alternated, and no answer was wrong.
+
+| Visits offered | Build | Carried | Saves' p99, s | Reads' median, ms |
+| --- | --- | --- | --- | --- |
+| 1,000 | Without | 940; 962; 955 | 3.1; 2.7; 2.4 | 61; 59; 38 |
+| | With | 935; 956; 1,033 | 3.3; 3.1; 1.0 | 75; 62; 23 |
+| 1,600 | Without | 1,131; 1,146; 1,317 | 6.6; 6.8; 4.4 | 170; 182; 165 |
+| | With | 1,518; 1,076; 1,132 | 2.7; 7.0; 6.8 | 53; 190; 199 |
+| 2,000 | Without | 1,026 | 9.3 | 266 |
+| | With | 1,764 | 3.4 | 76 |
+
+The patch's three best runs stand out, but its other four are no better than those without, and every run dropped work. That is no clear gain, and says nothing of cores that are just short of full, which the patch is for.
 
 ## The CPU
 

@@ -12,4 +12,14 @@
   On two, audits took about half of the nodes' time outside the detector, nearly all in those stack traces, and leaders lost their majorities. They kept that share because [their seeks took no turn](searches-begin-outside-the-budget.md), which is fixed.
   At a tenth of its rate of changes, that drill now finishes on two cores. **At its own rate it still fails there**, in one run on cores that other work shared, and it was not run again on more.
   Before that fix, neither a Pebble without the stack traces nor shorter turns ended the collapse. The staff's 2,000 reads a second, which never queue, may be more than two raced cores can serve. That was not shown.
+- **That rest is a limit of the race build.** At `fd955fbf`, one run each, on a machine with three times as much work as cores:
+
+  | Build | Cores | Changes a second, of 4,000 offered | The test |
+  | --- | --- | --- | --- |
+  | Plain | 2 | | Passed in 13 s |
+  | Raced | 4 | 258 to 353 | Passed in 112 s |
+  | Raced | 2 | 19 to 2,042, and mostly under 600 | Failed after 179 s, on a page of an audit |
+
+  In 8 s of the last, the detector's own functions took 43% of the CPU, and the kernel 25%, over half of that for page faults. No function of ours was among the 14 costliest.
+  So the drill offers about ten times what such nodes carry, and keeps on until its bad day is over. CI gives it eight cores for two tests at a time. Which queue held that page was not traced.
 - **Test:** `store.TestMissingRetryRowsAreMostlyKnownWithoutTheDB`, and the drill's test on three cores.

@@ -16,6 +16,11 @@ Each came once, in five runs of the short forms beside builds and other tests, a
 | With only the probes | 140 | 7.9 |
 | With all three | 100 to 200 | 5.3 to 7.5, in 40 runs |
 
+On real nodes with 65 ms added to every sync, so about 130 to an append, the suite's vouch then took 6.2 s, in one run.
+
+**That round failed later, in a way that is open.** The node that had stayed down held two changes that the others lacked, made 0.1 s before it was killed. One was a resolution's record, which counts as an operator's order.
+So the node stayed fenced, as it should, and the suite, which does not act as that operator, reported that the cluster had not recovered. Slow syncs make such a tail likelier, but any round of `power cut and a vouch` could have one.
+
 ## The failover, which is a limit
 
 In `TestShortFormAcrossAGap`, a failover after a kill took 2.08 s, against a limit of 2. A failover is four steps in a row that wait for the log: the pre-vote, the vote, the term's first entry and the write.

@@ -97,6 +97,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
 | [declared-state](declared-state.md) | Declaring each table once, with its fate in four events |
 | [replay](replay.md) | Good values as a function of history, strays, and why the node calls the client back |
+| [seen once at size](leads.md) | Symptoms of large runs that have not been repeated |
 | [rare cases](rare-cases.md) | Details that the manual leaves out |
 | [guards](guards.md) | Exact rules under the write lock, and limits across groups |
 | [one-gate](one-gate.md) | One gate for every change |

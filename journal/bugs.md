@@ -285,3 +285,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Undos outweigh jobs that are far behind](bugs/undos-outweigh-jobs-that-are-behind.md).
 - [Reads of absent keys got programs of 0.4.0 refused](bugs/absences-refuse-old-programs.md).
 - [A guard's breach kept its group from splitting](bugs/breach-of-another-group-stops-splits.md).
+- [A replay can miss work that found many keys absent](bugs/replay-misses-reader-of-many-absent-keys.md).

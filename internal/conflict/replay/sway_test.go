@@ -245,3 +245,27 @@ func TestALaterReplayLeavesWhatIsSettledWhateverItsFunctionsSay(t *testing.T) {
 		b.wantOpen(id, 0)
 	}
 }
+
+func TestAReaderOfManyAbsentKeysIsFoundWhenAReplayCreatesOne(t *testing.T) {
+	t.Parallel()
+	b, id := unpaid(t)
+	var keys []string
+	for i := range 500 {
+		keys = append(keys, fmt.Sprint("none/", i))
+	}
+	b.must(b.Edit(b.ctx, func(e *client.Editor) error {
+		found, err := e.GetMany(append(keys, "payout"))
+		if err == nil {
+			_, err = e.Put("paid", fmt.Append(nil, found[len(keys)].Exists()))
+		}
+		return err
+	}))
+	report, err := b.Replay(b.ctx, id, client.Functions{"pay": pay}, client.ReplayOptions{})
+	b.must(err)
+	var broken error
+	if b.want("paid", "false"); len(report.LeftOpen) == 0 {
+		b.want("payout", "10.10")
+		broken = errors.New("the payout exists, a record says that it does not, and nothing is open")
+	}
+	knownbug.Shows(t, "replay-misses-reader-of-many-absent-keys", broken)
+}

@@ -146,6 +146,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | **Testing** | |
 | [drill](drill.md) | Keeping the damage realistic, and landing the kill |
 | [fault-suite](fault-suite.md) | Judging the promises from outside, on real processes |
+| [promises-checked](promises-checked.md) | An independent record of calls under faults, held against each promise of release 0.5.0 |
 | [simulation](simulation.md) | Running whole nodes under seeded faults |
 | [starvation](starvation.md) | Timeouts that fed themselves on starved cores, and what staff see when a node returns |
 | [libraries](libraries.md) | What we assume of gRPC, minio-go, Raft and Pebble, read against their source |

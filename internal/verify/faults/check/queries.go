@@ -89,7 +89,7 @@ func (c *checker) showsCauses(s *history.Snapshot) {
 			continue
 		}
 		for _, read := range e.read {
-			if v, ok := shown[read.Key]; ok && !c.holds(v >= read.Version || c.lost(read)) {
+			if v, ok := shown[read.Key]; ok && !c.holds(max(v, pb.NeverExisted) >= read.Version || c.lost(read)) {
 				c.failf("a snapshot (%v) shows %s at %v without its cause, %s at %v", s.Call, e.Key, version(e.Version), read.Key, version(read.Version))
 			}
 		}

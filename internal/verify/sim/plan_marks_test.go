@@ -123,6 +123,34 @@ func TestEachRevertTakesItsPlansMarkOff(t *testing.T) {
 	})
 }
 
+// The trace also takes the mark off, but over slow links it comes several round trips later.
+func TestARevertsMarkGoesWithoutTheTrace(t *testing.T) {
+	slow.Test(t)
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		p := s.planAndMark(8000)
+		s.slowLinks(40*time.Millisecond, s.machines...)
+		p.control(recantpb.RollbackAction_ROLLBACK_ACTION_START)
+		for left := p.targets; len(left) > 0; {
+			var reverted, rest []string
+			for _, r := range answer(s, api.Get, &recantpb.GetRequest{Keys: left}).Records {
+				if r.Value == nil {
+					reverted = append(reverted, r.Key)
+				} else {
+					rest = append(rest, r.Key)
+				}
+			}
+			if left = rest; len(reverted) == 0 {
+				continue
+			}
+			for _, r := range answer(s, api.Get, &recantpb.GetRequest{Keys: reverted}).Records {
+				if len(r.OpenConflicts) > 0 {
+					s.t.Fatalf("a read after the one that showed its revert has %v", r)
+				}
+			}
+		}
+	})
+}
+
 func TestAnotherRollbacksRevertTakesAPausedPlansMarkOff(t *testing.T) {
 	withAndWithoutRoom(t, func(s *scenario) {
 		p, via := s.planAndMark(8000), s.machines[0]

@@ -226,6 +226,17 @@ func TestAnUndoneRollbackSaysSo(t *testing.T) {
 	b.inspect("plan-empty")
 }
 
+func TestAChangeShowsAKeyThatItFoundAbsent(t *testing.T) {
+	b, s := open(t)
+	read := call[object](s, "POST", "/v1/read", object{"keys": []string{"payout/1"}})
+	s.write(1, func(int) object {
+		return object{"op": "put", "key": "note", "value": 1, "read_sets": []any{read["read_set"]}}
+	})
+	s.signIn(b, "ann", "auditor")
+	b.open("record?key=note")
+	b.see("Built on payout/1 before it existed")
+}
+
 func TestAChangeShowsTheScansThatItDeclared(t *testing.T) {
 	b, s := open(t)
 	s.create("claim/1", "claim/2", "claim/3")

@@ -11,6 +11,8 @@ import { actor, badge, facts, field, recordLink, rollbackLink, table, time } fro
 import { briefFields, sideBySide } from './values.js';
 
 const READS_SHOWN = 20;
+/** The version of a read that found a key which had never existed. */
+const NEVER_EXISTED = '0000000000000001';
 
 /** One page of an audit, with what each change replaced. */
 export const fetchChanges = (filter, cursor) => api.ask('/v1/audit', { ...filter, before: true, fields: true, limit: 50, cursor });
@@ -18,8 +20,9 @@ export const fetchChanges = (filter, cursor) => api.ask('/v1/audit', { ...filter
 export const changeTime = (change) => time(change.version, commitTime(change));
 
 /** A version of a key, linked to that place in its timeline. */
-export const versionLink = ({ key, version, time: moment }) =>
-  h('span', recordLink(key, { href: href('record', { key, from: version }) }), h('span.muted', ' at ', time(version, moment)));
+export const versionLink = ({ key, version, time: moment }) => version === NEVER_EXISTED
+  ? h('span', recordLink(key), h('span.muted', ' before it existed'))
+  : h('span', recordLink(key, { href: href('record', { key, from: version }) }), h('span.muted', ' at ', time(version, moment)));
 
 /** A range of keys that a change declared it had scanned, or a lookup. */
 const scanned = ({ prefix, after, through, field, equals, from, to, as_of: asOf }) => h('span',

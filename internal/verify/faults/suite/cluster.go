@@ -225,6 +225,8 @@ func (r *rig) awaitWhole(ctx context.Context, preferred bool) (status *pb.Status
 	return status, nil
 }
 
+func takesPart(r *pb.ReplicaStatus) bool { return r.State == "leader" || r.State == "follower" }
+
 func lacking(status, goal *pb.StatusResponse, preferred bool) error {
 	for _, n := range status.Nodes {
 		if !n.Up || n.DiskFull {
@@ -241,7 +243,7 @@ func lacking(status, goal *pb.StatusResponse, preferred bool) error {
 			}
 		}
 		behind := func(r *pb.ReplicaStatus) bool {
-			return r.State != "leader" && r.State != "follower" || r.AppliedIndex < applied
+			return !takesPart(r) || r.AppliedIndex < applied
 		}
 		if g.Leader == "" || slices.ContainsFunc(g.Replicas, behind) || preferred && g.Leader != g.Replicas[0].Node {
 			return fmt.Errorf("a group is not whole: %v", g)

@@ -2,6 +2,7 @@ package suite
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ type suspectDisks struct {
 	lost, rebooted []string
 	// damagedLogs names those that have not started since their logs were damaged. They may find out at any time until then.
 	damagedLogs []string
+	// leftOut names the one that was down during a vouch, and is fenced when it returns.
+	leftOut string
 }
 
 func (d *suspectDisks) lose(name string) { d.lost = append(d.lost, name) }
@@ -27,7 +30,7 @@ func (d *suspectDisks) noteStart(name string) {
 	}
 }
 
-func (d *suspectDisks) noteWhole() { d.lost, d.rebooted = nil, nil }
+func (d *suspectDisks) noteWhole() { d.lost, d.rebooted, d.leftOut = nil, nil, "" }
 
 func (d *suspectDisks) mayNeedVouch() bool {
 	return len(d.rebooted) > 0 && len(d.lost)+len(d.damagedLogs) > 0
@@ -72,4 +75,32 @@ func (r *round) vouchIfAsked(ctx context.Context) {
 			r.logf("the operator vouches, given %+v: %v", r.disks, err)
 		}
 	}
+}
+
+// keptForOrders reports whether a fenced node keeps its data only because writes that it never saw committed include an
+// operator's order, and all other replicas are whole. One that holds committed writes has shown a loss, and says so in other words.
+func keptForOrders(status *pb.StatusResponse, name string) bool {
+	for _, g := range status.Groups {
+		if slices.ContainsFunc(g.Replicas, func(r *pb.ReplicaStatus) bool { return r.Node != name && !takesPart(r) }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool {
+		return n.Name == name && strings.Contains(n.Fenced, "it keeps its data, as it holds writes that may have been acknowledged") &&
+			strings.Contains(n.Fenced, "Operators' orders are among them")
+	})
+}
+
+// refillIfAsked keeps the cluster's history, as the runbook's "A fenced node" says, once at most and until ctx ends.
+// The cluster gets no more time, and the checks excuse no acknowledged write that only this disk had.
+func (r *round) refillIfAsked(ctx context.Context, name string) error {
+	for via := r.others(name)[0]; wait.Sleep(ctx, time.Second); {
+		if status, err := ask(ctx, r.rig, via, pb.RecantClient.Status, &pb.StatusRequest{}); err == nil && keptForOrders(status, name) {
+			r.result.Refills++
+			r.logf("the operator empties %s, given %q", name, status.Advice)
+			// A start that is called off kills its node, and ctx ends as soon as that is whole.
+			return errors.Join(r.Stop(r.ctx, name), emptyFolder(r.path(name, "data")), r.Start(r.ctx, name, 0))
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbor-mutual/recant/internal/recovery/salvage"
 	pb "github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -52,5 +53,33 @@ func TestADamagedLogExcusesAWaitOnlyUntilItsNodeHasRecovered(t *testing.T) {
 	}
 	if d.rebooted = []string{"a", "b", "c"}; d.explains(waiting("abc")) {
 		t.Error("a later power cut gets a vouch")
+	}
+}
+
+func TestTheOperatorEmptiesAFencedNodeOnlyForAnUncommittedOrder(t *testing.T) {
+	const (
+		keeps  = "its disk is not one of those that began epoch 1, and it keeps its data, as "
+		unsure = keeps + "it holds writes that may have been acknowledged, and that the cluster lacks, which are in a file"
+	)
+	orders := salvage.Orders([]string{"_resolution/rb-1/rs-1"})
+	for _, c := range []struct {
+		node, says, other string
+		want              bool
+	}{
+		{"a", unsure + orders, "follower", true},
+		{"a", unsure + orders, "healing", false},
+		{"b", unsure + orders, "follower", false},
+		{"a", unsure, "follower", false},
+		{"a", keeps + "it holds committed writes that the cluster lacks, which are in a file" + orders, "follower", false},
+		{"a", keeps + "that could not be salvaged", "follower", false},
+		{"a", "", "follower", false},
+	} {
+		status := &pb.StatusResponse{
+			Nodes:  []*pb.NodeStatus{{Name: c.node, Fenced: c.says}},
+			Groups: []*pb.GroupStatus{{Replicas: []*pb.ReplicaStatus{{Node: "a"}, {Node: "b", State: "leader"}, {Node: "c", State: c.other}}}},
+		}
+		if got := keptForOrders(status, "a"); got != c.want {
+			t.Errorf("%+v: got %t", c, got)
+		}
 	}
 }

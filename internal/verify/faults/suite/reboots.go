@@ -56,6 +56,7 @@ func (e *episode) cutPowerAndVouch(string) error {
 	}); err != nil {
 		return err
 	}
+	e.disks.leftOut = e.unlucky
 	began := time.Now()
 	if _, err := askWithin(e.ctx, vouchLimit, e.rig, via, pb.RecantClient.Vouch, &pb.VouchRequest{All: true, Reason: "a fault test"}); err != nil {
 		return fmt.Errorf("vouching: %w", err)

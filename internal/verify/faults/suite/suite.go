@@ -95,6 +95,8 @@ type Result struct {
 	Rollbacks int
 	// Vouches counts those that the cluster needed after a lost disk had met reboots.
 	Vouches int
+	// Refills counts the fenced nodes that were emptied, as they had kept their data for an operator's order.
+	Refills int
 	// Evicted counts the segments that were missing from the nodes' disks at the end, in a round with Archive.
 	Evicted int
 	// Groups is how many there were at the end.
@@ -297,10 +299,14 @@ func (r *round) recover(preferredLeaders bool) (*pb.StatusResponse, error) {
 	if r.disks.mayNeedVouch() {
 		operator.Go(func() { r.vouchIfAsked(ctx) })
 	}
+	var refillErr error
+	if r.disks.leftOut != "" {
+		operator.Go(func() { refillErr = r.refillIfAsked(ctx, r.disks.leftOut) })
+	}
 	status, err := r.awaitWhole(ctx, preferredLeaders)
 	cancel()
 	operator.Wait()
-	if err != nil {
+	if err = errors.Join(err, refillErr); err != nil {
 		return nil, fmt.Errorf("the healed cluster did not recover: %w", err)
 	}
 	r.disks.noteWhole()

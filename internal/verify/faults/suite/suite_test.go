@@ -132,8 +132,8 @@ func playMix(t *testing.T, mix workload.Mix, o suite.Options) *suite.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%v, %d changes, %d rollbacks, %d vouches, failovers %v, worst stall %v",
-		result.Faults, result.Changes, result.Rollbacks, result.Vouches, result.Report.Failovers, result.WorstStall)
+	t.Logf("%v, %d changes, %d rollbacks, %d vouches, %d refills, failovers %v, worst stall %v",
+		result.Faults, result.Changes, result.Rollbacks, result.Vouches, result.Refills, result.Report.Failovers, result.WorstStall)
 	if err := result.Err(); err != nil {
 		faults, _ := os.ReadFile(filepath.Join(o.Dir, "faults.log")) // it only adds detail
 		t.Fatalf("%v\n%s", err, faults)

@@ -78,14 +78,15 @@ func (p *planner) needsNoRelief(id cluster.NodeID) bool {
 	return p.willing(id) && 2*led >= own
 }
 
-// neighbours returns the nodes that can have inherited one's groups, some of them more than once.
+// neighbours returns a node and those that can have inherited its groups, some of them more than once.
+// Its own may still be passed on, if it began to lead before any plan saw that it was back.
 func (p *planner) neighbours(id cluster.NodeID) (nodes []cluster.NodeID) {
 	if !p.Node(id).Usable() { // the layout no longer says which those were
 		return p.usable
 	}
 	for _, g := range p.tallies[id].groups {
 		if wanted := p.Wanted(g); g != cluster.ControlGroup && wanted[0] == id {
-			nodes = append(nodes, wanted[1:]...)
+			nodes = append(nodes, wanted...)
 		}
 	}
 	return nodes

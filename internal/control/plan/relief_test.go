@@ -261,3 +261,27 @@ func TestANodesChainsAreUndoneWhileAnotherStaysAway(t *testing.T) {
 	}
 	o.expect("the return", 0, 0, alone.busiest())
 }
+
+// A node asks for its groups as soon as it is ready, so the first pulse that shows it back may show it leading too.
+func TestANodeThatLeadsAtOnceGetsAllItsGroupsBack(t *testing.T) {
+	const returning, other = 5, 17
+	for name, pick := range map[string]func([]cluster.NodeID) cluster.NodeID{"even elections": inOrder, "uneven elections": inOneZone} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutage(t, 24, 3, 192)
+			o.lose(pick, returning, other)
+			o.settle()
+			o.bringBack(returning)
+			for _, g := range o.AllGroups() {
+				if o.Prefers(g, returning) {
+					o.facts.Leaders[g] = returning
+				}
+			}
+			o.settle()
+			for g, id := range o.facts.Leaders {
+				if o.Wanted(g)[0] == returning && id != returning {
+					t.Errorf("group %d is still led by %d", g, id)
+				}
+			}
+		})
+	}
+}

@@ -285,3 +285,37 @@ func TestACopyGoesOnAfterItsConnectionBreaks(t *testing.T) {
 		}
 	})
 }
+
+// Healing lets first copies go ahead, and must find its turns between the attempts of one that never arrives.
+func TestAFirstCopyThatKeepsFailingDoesNotPutOffHealing(t *testing.T) {
+	sh := archiveShape()
+	sh.groups, sh.keptLogBytes = 4, 0
+	runScenario(t, sh, func(s *scenario) {
+		for premium := range 30 {
+			s.edit("clerk", premium)
+		}
+		emptied := s.machines[2]
+		emptied.lose(dataDir)
+		emptied.start()
+		var failures atomic.Int32
+		emptied.disk.Trap(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Write && strings.HasPrefix(op.Path, historyDir+"/0/") {
+				failures.Add(1)
+				return syscall.EIO
+			}
+			return nil
+		})
+		s.await(func() error {
+			status, err := s.machines[0].status()
+			for i, g := range status.GetGroups() {
+				if isWhole(g) != (i > 0) || failures.Load() < 3 {
+					err = fmt.Errorf("after %d failures, group %d is %v", failures.Load(), i, g)
+				}
+			}
+			return err
+		})
+		emptied.disk.Trap(nil)
+		s.awaitWhole()
+		s.requirePremiums(29)
+	})
+}

@@ -286,3 +286,4 @@ One line for each: what went wrong, why, and the test that holds the fix.
 - [Reads of absent keys got programs of 0.4.0 refused](bugs/absences-refuse-old-programs.md).
 - [A guard's breach kept its group from splitting](bugs/breach-of-another-group-stops-splits.md).
 - [A replay can miss work that found many keys absent](bugs/replay-misses-reader-of-many-absent-keys.md).
+- [A node that led again at once did not get all its groups back](bugs/a-quick-return-leaves-groups-passed-on.md).

@@ -18,8 +18,13 @@ Each came once, in five runs of the short forms beside builds and other tests, a
 
 On real nodes with 65 ms added to every sync, so about 130 to an append, the suite's vouch then took 6.2 s, in one run.
 
-**That round failed later, in a way that is open.** The node that had stayed down held two changes that the others lacked, made 0.1 s before it was killed. One was a resolution's record, which counts as an operator's order.
-So the node stayed fenced, as it should, and the suite, which does not act as that operator, reported that the cluster had not recovered. Slow syncs make such a tail likelier, but any round of `power cut and a vouch` could have one.
+**That round failed later, through a fault of the suite.** The node that had stayed down held two changes that the others lacked, made 0.1 s before it was killed. One was a resolution's record, which counts as an operator's order.
+So the node stayed fenced, as it should, and the suite, which did not act as that operator, reported that the cluster had not recovered. Slow syncs make such a tail likelier, but any round of `power cut and a vouch` could have one.
+
+The suite now does as [the runbook](../../docs/runbook.md#a-fenced-node) says: it stops the node, empties its data and starts it, within the same minute. It does so only for the node that the vouch left out, only while all other replicas
+are whole, and only if the node says that it keeps its data for an order among writes that may have been acknowledged. One that holds committed writes still fails the round, and the checks excuse no lost write.
+`TestTheOperatorEmptiesAFencedNodeOnlyForAnUncommittedOrder` has those cases. On three idle nodes, a change of settings that only the dead node had logged gave the same fence, and the cluster was whole 1.2 s after the suite acted.
+No round under load has met it since.
 
 ## The failover, which is a limit
 

@@ -20,3 +20,6 @@ Every test still runs at full length. The seeded runs, which mix faults and requ
 
 The last option has a cost. The race detector also shuffles the order of goroutines, and the raced `TestALostZoneFailsNoSaveAndDelaysNoneForLong`
 found a real bug in the Go client that way, in 3 runs of 104. `RACE_ALL=1 .ci/run` runs those scenarios raced too.
+
+With the standby, replay and the undo's model it was back at 1,680 to 1,750 s. The model then left the race detector's stage but for a small form, which took that package from 686 s to 68.
+The archives of earlier formats, 340 s on one core, moved from the longest stage to the simulation's cores.

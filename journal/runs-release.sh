@@ -3,6 +3,7 @@
 #
 #   runs-release.sh large RECANT [OPTION...]    scripts/drill_cold.sh, with 1,331 MiB a node
 #   runs-release.sh drill RECANT [OPTION...]    the drill on its own cluster
+#   runs-release.sh postgres PEERS DRIVER DATA  a new PostgreSQL cluster, from the peers' scripts, at 25,000 and 30,000
 set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 tmp=$(mktemp -d)
@@ -38,6 +39,19 @@ summary() {
 		" 10s: \([.series | range(0; length - 9; 10) as $i | .[$i:$i+10] | "\(map(.changes) | add / 10000 | round)k/\(.[0].next_10_s.staff_p99_ms // 0 | round)"] | join(" "))"' "$tmp/report"
 }
 
+postgres() {
+	local peers=$1 driver=$2 data=$3 status
+	shift 3
+	local run=("$driver" -peer postgres -cores 6-15 -data "$data" -port "${PG_PORT:-25432}" -job-sessions 4 -duration 20s -rates "25000,30000" "$@")
+	"$peers/postgres.sh" start --cores "${PG_CORES:-0-5}" --data "$data" --wal-gb "${WAL_GB:-4}" --port "${PG_PORT:-25432}" >/dev/null &&
+		"${run[@]}" mix load >/dev/null && "${run[@]}" mix run | cut -c1-210
+	status=$?
+	"$peers/postgres.sh" clean --data "$data"
+	echo "postgres end@$SECONDS exit=$status"
+	exit $status
+}
+
+[ "$1" = postgres ] && postgres "${@:2}"
 verb=$1 recant=$2
 shift 2
 mkfifo "$tmp/pipe"

@@ -1,0 +1,46 @@
+# Runs of release 0.5.0
+
+These ran on [the manual's machine](../docs/performance.md#method), through [runs-release.sh](runs-release.sh). The builds took turns, and each ran its own drill.
+Every run had a new seed and every answer checked, and none was wrong. A cell gives its runs in order, and misses are in bold. No run is left out.
+
+## Cold data
+
+```sh
+journal/runs-release.sh large ./recant --records 3700000 --age 1 --rate 36000 --duration 2m --job-sessions 32
+```
+
+A node had two cores and 1,331 MiB. **Each record was aged once, not four times,** and even so a run took nine minutes. The limit on memory was lifted when the work stopped, for the reading back.
+The bad job rewrote 1,110,000 records. A run lasts until they are undone, so each measured 159 to 180 s. The first version was not run: it has no `--age`, and there was no time.
+
+| | Gate | `512c1c6a` | 0.4.0 (`7aaba1c5`) |
+| --- | --- | --- | --- |
+| All gates held | | **no; no; no** | **no; no; no** |
+| Changes a second | | 33,701; 34,077; 31,525 | 30,266; 31,725; 33,986 |
+| Dropped, thousands | 0 | **236; 238; 702** | **969; 744; 279** |
+| Backlog, thousands | 18 | **82; 83; 89** | **74; 87; 78** |
+| Saves' p99 in the worst 10 s, ms | 25 | **115; 126; 138** | **493; 135; 108** |
+| Reads', the same | 25 | 11; 11; 16 | **37**; 11; 10 |
+| First audit pages' p99, ms | 100 | **131; 131; 160** | **156; 127; 115** |
+| The undo, s | A third of the rate | 63; 62; 74 | 79; 80; 66 |
+| Export, rows a second | A tenth of the rate | **3,335**; 3,491; **2,912** | 3,507; 3,388; 3,833 |
+| Disk for a change, bytes | 300 | 236; 224; 235 | 222; 238; 227 |
+| Servers' µs a change | | 146; 145; 161 | 167; 162; 149 |
+| The drill's | | 43; 42; 45 | 41; 39; 36 |
+| Withheld from the servers' cores, s | | 0.1; 0.1; 0.4 | 0.2; 0.1; 0.1 |
+| Seeds | | 2833806378; 292767367; 592473084 | 2006490602; 2194322755; 2373381941 |
+
+**36,000 with every gate is missed, and the builds' ranges overlap,** so no gain is shown. The medians are 33,700 against 31,700, and 146 µs against 162.
+
+**The miss comes with the undo.** It fills the last 60 to 80 s of a run. These are thousands of changes a second, and the saves' p99 in ms, for each whole 10 s:
+
+| Build | The first 90 s | From there on |
+| --- | --- | --- |
+| `512c1c6a` | 38/15 35/14 37/15 36/14 34/14 34/14 37/15 36/17 35/18 | 32/56 20/115 32/91 35/77 31/108 32/95 35/81 |
+| | 37/16 35/15 36/13 34/13 39/15 36/14 38/14 37/17 36/15 | 29/102 34/86 34/112 31/119 29/99 31/101 |
+| | 38/17 37/17 33/18 36/18 36/19 35/18 37/20 36/19 38/19 | 27/129 24/119 26/117 27/115 25/111 29/110 25/113 30/80 |
+| 0.4.0 | 39/15 35/13 36/14 37/13 37/17 37/14 35/15 37/18 35/25 | 29/95 31/97 25/105 27/117 21/493 14/146 24/109 21/89 |
+| | 31/23 33/20 33/19 35/16 34/19 39/18 40/15 35/15 36/15 | 34/114 23/118 31/105 30/102 30/109 23/117 24/107 30/71 |
+| | 34/15 36/16 38/18 36/16 35/17 35/21 37/20 37/18 35/16 | 32/87 35/72 33/86 32/88 34/104 28/91 27/92 |
+
+[The earlier runs](passing-values.md#at-full-size) that carried 36,000 were of 30 s, and so could not show this. The undo made 15,000 to 18,000 targets a second, where its gate asks about 11,000.
+Saves slowed sevenfold while reads held, so look first at what a save waits for behind a wave of cold reverts. That was not traced.

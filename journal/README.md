@@ -156,6 +156,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [weakened-promises](weakened-promises.md) | What became of each promise that had grown weaker by release 0.3.0 |
 | [bugs](bugs.md), [bugs/](bugs/) | Each bug found, its cause, and the test that holds the fix. The folder has a file for each one since release 0.1.0 |
 | **Past runs** | |
+| [runs-release](runs-release.md) | 0.5.0 against 0.4.0, the first version and PostgreSQL, in memory and with cold data |
 | [runs-main-job](runs-main-job.md) | The main job, PostgreSQL, overload, failures and cold data |
 | [runs-other-measures](runs-other-measures.md) | Overload, single calls, named fields, audits and transactions in 0.3.0 |
 | [runs-interfaces](runs-interfaces.md) | Single edits, and each call through each interface |

@@ -193,7 +193,6 @@ under 60% of its speed there, by medians. The drill repeats a slower undo less o
 ## The first builds of 0.5.0
 
 `standard` at 110,000 on six cores, alternated with `7aaba1c5`, with answers checked and none wrong. `cf968809` has the one gate, the declared tables, work by node, the log of news and marks on followers.
-[The manual](../docs/performance.md#the-main-job) has a second comparison, of `e9f45e1f` on another machine, in which the old build did better too.
 
 | | `cf968809` | `7aaba1c5` |
 | --- | --- | --- |
@@ -204,6 +203,22 @@ under 60% of its speed there, by medians. The drill repeats a slower undo less o
 | Saves' p99, ms | 14.3; 15.6; 14.9 | 18.9; 22.3; 15.6 |
 | Undos in the run; the slowest, s | 3, 5, 5; 6.2, 6.7, 7.3 | 3, 3, 5; 6.2, 7.0, 6.8 |
 | Servers' CPU for a change, µs | 45.6; 48.4; 48.3 | 49.1; 50.5; 49.4 |
+
+A second comparison, on another machine:
+
+| | Gate | `e9f45e1f` | 0.4.0 (`7aaba1c5`) |
+| --- | --- | --- | --- |
+| All gates held | | yes; yes; yes | yes; yes; **no** |
+| Changes a second | | 110,333; 110,251; 110,953 | 109,015; 110,896; 108,362 |
+| Changes dropped | 0 | 0; 0; 0 | 0; 0; 0 |
+| Backlog at the end, thousands | 55 | 6; 4; 2 | 4; 3; **90** |
+| Staff saves, p99 in the worst 10 s, ms | 25 | 14.4; 16.1; 15.9 | 21.3; 17.1; **243** |
+| Staff reads, p99 in the worst 10 s, ms | 25 | 7.9; 8.1; 8.1 | 11.1; 7.9; 8.2 |
+| First audit page, p99, ms | 100 | 24; 27; 29 | 27; 23; 25 |
+| First undo, s | | 4.7; 4.9; 4.9 | 5.8; 4.5; 3.9 |
+| Disk for a change, bytes | 300 | 157; 156; 156 | 155; 157; 153 |
+| Servers' CPU for a change, µs | | 46; 47; 48 | 48; 45; 47 |
+| The drill's CPU for a change, µs | | 24; 24; 25 | 24; 24; 23 |
 
 The drill repeats a quicker undo more often. Each run with five spent over two fifths of its time undoing, and missed the gate for the backlog. Over both comparisons, no gain or loss in `standard` is shown.
 

@@ -3,6 +3,47 @@
 These ran on [the manual's machine](../docs/performance.md#method), through [runs-release.sh](runs-release.sh). The builds took turns, and each ran its own drill.
 Every run had a new seed and every answer checked, and none was wrong. A cell gives its runs in order, and misses are in bold. No run is left out.
 
+## The main job
+
+```sh
+journal/runs-release.sh drill ./recant --profile standard --rate 110000 --server-cores 0-5
+```
+
+Each of three rounds ran the first version, PostgreSQL, 0.4.0, and then `74bea3fb` at 110,000 and at 130,000. A few fixes came after that commit.
+
+| | Gate | `74bea3fb` | 0.4.0 (`7aaba1c5`) | The first version (`8058520`) | `74bea3fb`, 130,000 offered |
+| --- | --- | --- | --- | --- | --- |
+| All gates held | | **no**; yes; yes | yes; **no**; yes | **no; no; no** | **no; no; no** |
+| Changes a second | | 108,653; 109,338; 111,813 | 109,294; 110,325; 110,666 | 53,047; 60,195; 59,867 | 115,689; 110,325; 123,242 |
+| Dropped, thousands | 0 | **11**; 0; 0 | 0; **19.5**; 0 | **3,632; 4,104; 4,281** | **620; 912; 222** |
+| Backlog, thousands | 55, or 65 | 4; 5; 9 | 8; 9; 3 | **243; 226; 224** | **266; 263; 210** |
+| Saves' p99 in the worst 10 s, ms | 25 | 19.8; 15.0; 20.8 | 15.3; 15.3; 15.6 | **720; 713; 713** | 15.6; **26.2**; 21.3 |
+| Reads', the same | 25 | 7.9; 8.1; 7.9 | 8.4; 8.3; 8.7 | **133; 112; 109** | 8.3; 8.4; 8.8 |
+| First audit pages' p99, ms | 100 | 32; 28; 27 | 24; 26; 28 | **243; 232; 239** | 38; 36; 30 |
+| Undos in the run | | 3; 3; 3 | 3; 3; 3 | 1; 3; 3 | 3; 3; 3 |
+| First undo, s | | 5.7; 6.5; 6.0 | 5.8; 5.5; 5.6 | 16.9; 12.5; 12.3 | 5.7; 5.8; 5.6 |
+| Slowest undo, s | By the rate | 7.4; 6.8; 6.6 | 6.9; 7.5; 6.9 | 16.9; **30.6; 31.4** | 7.1; 7.4; 6.3 |
+| Export, rows a second | A tenth of the rate | 13,064; 14,354; 14,453 | 14,619; 13,791; 14,099 | 7,590; 8,037; 7,800 | 15,021; 13,970; 15,434 |
+| Disk for a change, bytes | 300 | 156; 157; 157 | 156; 157; 156 | 150; 151; 151 | 158; 157; 158 |
+| Servers' µs a change | | 49.2; 48.8; 47.4 | 49.1; 48.0; 48.3 | 108; 98; 98 | 47.8; 50.4; 45.0 |
+| The drill's | | 26.5; 26.4; 26.1 | 25.5; 24.3; 24.7 | 31; 26; 27 | 26.9; 28.8; 25.7 |
+| Seeds | | 3285888534; 917253742; 2874904315 | 3522662230; 4259824573; 232792144 | 2170903187; 2659094285; 3971756610 | 1833235506; 3138026415; 416715109 |
+
+The host withheld under 0.3 s from the servers' cores in every run. **The rate, the servers' CPU and the gates held are level with 0.4.0's.** Three figures lean the wrong way: the saves' p99 in two runs, the first undo, and the drill's own CPU, by 7%.
+**130,000 is missed.** Six cores allow 46 µs a change at that rate.
+
+### PostgreSQL
+
+Version 18.6 was started and loaded anew in each round. It warmed up for 5 s, and ran each rate for 20 s with four job sessions. Its history grew by exactly the acknowledged changes. Its driver takes no seed.
+
+| | 25,000 offered | 30,000 offered |
+| --- | --- | --- |
+| Changes a second | 24,761; 23,929; 25,779 | 23,720; 22,154; 23,771 |
+| Saves' p99 over the run, ms | **45; 61; 49** | **3,020; 3,672; 2,789** |
+| Servers' µs a change | 141; 133; 125 | 166; 151; 153 |
+
+That is worse than [when it was loaded only once](runs-main-job.md#a-later-build-against-020-and-postgresql). A checkpoint fell in each run at 30,000, and the fresh load may have hurt it too. So we still credit it with 25,000 within the staff's gate.
+
 ## Cold data
 
 ```sh
@@ -44,3 +85,7 @@ The bad job rewrote 1,110,000 records. A run lasts until they are undone, so eac
 
 [The earlier runs](passing-values.md#at-full-size) that carried 36,000 were of 30 s, and so could not show this. The undo made 15,000 to 18,000 targets a second, where its gate asks about 11,000.
 Saves slowed sevenfold while reads held, so look first at what a save waits for behind a wave of cold reverts. That was not traced.
+
+## Not run
+
+The cost of a rule on every record, CPU by the number of groups and of nodes, and `desk` were not timed again. Their last figures are in [guards](guards.md#what-a-rule-costs), [work by node](work-by-node.md#groups-and-nodes-in-memory) and [shedding](shedding.md#the-runs).

@@ -100,3 +100,12 @@ It now rests three times as long, and the fourth run, at a lower rate, stayed le
 - Eviction takes a checkpoint each round, and a raise of the floor reads all heads. With 30 s kept local, raising it was 12% of a node's time.
 - A new replica builds the index of reads for old history from the archive.
 - `ARCHIVE=1 run.sh 3110069`, at `86d3e46`, had an audit page take over 30 s with 512-byte segments and an archive 25 ms away. The cache of chunks was then 64 KiB, and is now at least 32 MiB, and with that one change the seed passes, with 2,588 reads of the archive in place of 7,986. A scan also reads ahead only within one bundle, so it waits once for each.
+
+## An audit from afar
+
+The first page of what one actor did to 100 records in one of 24 rounds of edits, with the values before and after, takes 0.34 s from an archive 30 ms away, with empty caches. That is for an actor
+with few changes in the range, whose blocks the node's index names. Otherwise the audit follows each key, which took 1.1 s. Both are on an AMD EPYC virtual machine:
+
+```sh
+go test ./internal/archiver -run '^$' -bench Afar -benchtime 5x
+```

@@ -30,7 +30,7 @@ A rerun may write a key that the first run did not. The trace has flagged none o
 
 ## Limits
 
-- A reader that does not check its read (a peek, an edit or a scan) may read a swayed key before the resolve, and commit after the replay's last look. [Only the next replay finds it](bugs/replay-misses-late-reader.md).
+- A reader that does not check its read (a peek, an edit or a scan) may read a swayed key before the resolve, and commit after the replay's last look. [The trace taints it](bugs/replay-misses-late-reader.md).
 - A lookup depends on every damaged key under its prefix, as any of them may belong in it. With over about 150,000 of those it is `too_large`.
 - A scan is given whole, even to a function that stops at its first row.
 - A total that every payment adds to joins them all in one set.

@@ -54,6 +54,10 @@ func (s *Splitter) Split(row store.Row) error {
 	switch {
 	case under(term.RosterRows), under(system.DatedRows): // each heir makes its own
 		return nil
+	case under(table.SwayList):
+		_, key := table.SwayOf(row.Key)
+		s.give(s.heirOf(key), row)
+		return nil
 	case under(term.DeferredRows):
 		s.give(s.heirOf(row.Key[len(term.DeferredRows):]), row)
 		return nil
@@ -68,7 +72,7 @@ func (s *Splitter) Split(row store.Row) error {
 			s.give(heir, row)
 		}
 		return nil
-	case under(table.UndoerRows(id)):
+	case under(table.UndoerRows(id)), row.Key == table.SwayedRow(id):
 		s.give(s.heirOf(record.Prefix+id), row)
 		return nil
 	case under(table.ResolveRows(id)):

@@ -52,6 +52,20 @@ func TestRowsSplitInTwoGoesComeOutAsInOne(t *testing.T) {
 	}
 }
 
+func TestASwayGoesWithItsKeyAndItsNoticeWithTheRollback(t *testing.T) {
+	given := map[string]int{}
+	heirs := map[string]int{"bill/1": 1, "_rollback/rb-a": 2}
+	s := rollback.NewSplitter(3, func(key string) int { return heirs[key] }, func(heir int, row store.Row) { given[string(row.Value)] += heir })
+	for key, row := range map[string]string{"bill/1": table.SwayRows("rb-a") + "bill/1", "_rollback/rb-a": table.SwayedRow("rb-a")} {
+		if err := s.Split(store.Row{Key: row, Value: []byte(key)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !maps.Equal(given, heirs) {
+		t.Errorf("the rows went to %v, want %v", given, heirs)
+	}
+}
+
 func TestAResolvesRowGoesWithItsKey(t *testing.T) {
 	given := map[string]int{}
 	heirs := map[string]int{"bill/1": 1, "bill/2": 2}

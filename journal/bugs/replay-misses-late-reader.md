@@ -1,10 +1,8 @@
 # A reader that saves after a replay is found only by the next one
 
-Open. A replay creates a payout that a bad premium had kept from being written. An edit had looked for it just before, and saves "not paid" just after. Nothing is open. The same goes for a peek, a scan or a read set, and for any record that the replay changed and the trace had not flagged. A transaction's get is checked, so it is safe.
+Fixed, but for a reader that is itself a resolve. A replay creates a payout that a bad premium had kept from being written. An edit had looked for it just before, and saves "not paid" just after. Nothing was open. The same went for a peek, a scan or a read set, and for any record that the replay changed and the trace had not flagged. A transaction's get is checked, so it was safe.
 
-Replay once more when such work has ended.
-
-## What has been fixed
+## The first two fixes
 
 It was worse in two ways. `replay/late.go` has both fixes.
 
@@ -13,17 +11,28 @@ It was worse in two ways. `replay/late.go` has both fixes.
 
 A flag cannot be written outside the token's prefixes. Nor does it open a conflict if the reader's own key is the only damaged one that led to the stray, though the report names that key.
 
-## What is left
+## The trace now taints it
 
 The version that the reader declares is clean to the trace, which has long passed it.
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
 | Wait, and look once more | A read set never expires |
-| Taint the swayed versions afterwards | Spans only grow forwards, and a read of version 1 has none. The result would depend on where steps begin |
+| Give the swayed versions a span | Spans only grow forwards, and a read of version 1 has none. A key's group is told which versions were read, and not when, so the result would depend on where steps begin |
 | Check every declared read as it is written | Every write would pay for a call to another group |
-| Give the trace each rollback's swayed keys, and taint their late readers as it does those of a gap's lost versions (`lookup.Losses`) | The likely fix. Every group needs the list before it passes a resolve, and so do the windows that complete rollbacks share |
+| Have the follower write flags | A list would have to write before it answered, in nobody's name, and what was built on the reader before its flag would be missed |
+| Give the trace the swayed versions, and taint their late readers as it does those of a gap's lost versions | Built. The others were not |
 
-None of them was built.
+- **A sway** is a row that is written with the resolve: the wrong versions, the moments at which a scan saw them, and the set's witnesses. Only a change that commits after it is tainted, so the steps do not matter. A witness is the conflict's `because`, and its path goes on there.
+- **Other rollbacks ask nobody.** A replay first writes a row beside the rollback's record, and its resolves commit above that. The driver of an ended rollback has its own group reach a step's end, and reads the row.
+- **Only a transaction's first change declares an absent key.** So the driver looks those transactions up in the index of reads, and names them to all the groups.
+- **The rollback still sleeps.** Each group checks the watcher's windows against its sways.
 
-Test: `replay.TestAReaderThatCommitsAfterAReplayIsFlagged`. It also holds the next replay to finding the reader.
+## What is left
+
+- A resolve is never a late reader, since it declares old versions as a matter of course. So a repair by hand that read the old value is not flagged. `replay.TestARepairThatIsALateReaderStaysOpen` is expected to fail.
+- It lists too much where it cannot tell: a lookup under the key's prefix, a read of a version that was right for a while, or a reader that saves after the replay was undone.
+- Sways are kept for ever. Each node holds a rollback's in memory, and each group reads all its own for every window of the watcher. That has not been measured.
+- A recovery that loses the announcing row leaves the old behaviour, until a replay writes sways again.
+
+Tests: `replay.TestAReaderThatCommitsAfterAReplayIsFlagged`, those of `replay/late_test.go`, and `sim.TestALateReaderIsTaintedAfterASplitAndUnderEachLeader`.

@@ -17,7 +17,7 @@ const (
 	FeedParts Feature = 5
 	// Guards adds their record, their rows, and the onset of a conflict that a caller's own value settles.
 	Guards Feature = 5
-	// Intents gives a change its intent, and adds the calls of a replay.
+	// Intents gives a change its intent, and adds the calls of a replay, and its sways with their rows and calls.
 	Intents Feature = 5
 
 	// Rollbacks and conflicts.

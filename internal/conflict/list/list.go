@@ -32,6 +32,7 @@ type Trace interface {
 	Tainted(ctx context.Context, p *pb.Pass, asOf hlc.Timestamp, refs []change.Ref) ([]change.Ref, error)
 	ScannedKeys(ctx context.Context, p *pb.Pass, scan *recantpb.ScanRange, most int, caller string) ([]string, error)
 	ScannedVersions(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, key, caller string) ([]*recantpb.Ref, error)
+	LateCause(ctx context.Context, p *pb.Pass, c *change.Change) (change.Ref, error)
 	ScannedCause(ctx context.Context, p *pb.Pass, scans []*recantpb.ScanRange, caller string) ([]*recantpb.Ref, error)
 }
 

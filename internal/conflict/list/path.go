@@ -45,8 +45,14 @@ func (s *Lists) pathOf(ctx context.Context, by records.Author, req *recantpb.Get
 		start = change.Ref{Key: req.GetKey(), Version: hlc.Timestamp(entry.GetFirstTainted())}
 	}
 	bytes := 0
-	for resp := (&pb.RetraceResponse{Causes: []*recantpb.Ref{start.Proto()}}); len(resp.GetCauses())+len(resp.GetScans()) > 0; {
-		if resp, err = s.stepBack(ctx, l, resp.GetCauses(), resp.GetScans(), by.Subject); err != nil {
+	for resp := (&pb.RetraceResponse{Causes: []*recantpb.Ref{start.Proto()}}); hasCauses(resp) || mayBeLateMember(resp); {
+		last := resp
+		if resp, err = s.stepBack(ctx, l, last.GetCauses(), last.GetScans(), by.Subject); errors.Is(err, errBreaksOff) && last.GetStep() != nil {
+			resp, err = s.stepToWitness(ctx, l, last, by.Subject)
+		}
+		if errors.Is(err, errBreaksOff) && !hasCauses(last) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		step := resp.GetStep()
@@ -58,6 +64,13 @@ func (s *Lists) pathOf(ctx context.Context, by records.Author, req *recantpb.Get
 		path.Steps, bytes = append(path.Steps, step), bytes+step.SizeVT()
 	}
 	return path, nil
+}
+
+func hasCauses(resp *pb.RetraceResponse) bool { return len(resp.GetCauses())+len(resp.GetScans()) > 0 }
+
+// mayBeLateMember reports whether a step may owe its taint to an absent key, which only its transaction's first change declares.
+func mayBeLateMember(resp *pb.RetraceResponse) bool {
+	return resp.GetStep().GetTxn() != "" && !resp.GetStep().GetTarget()
 }
 
 // isUnconfirmed reports whether a recovery's rollback lists a change for its own sake.
@@ -135,10 +148,32 @@ func (s *Lists) lostStep(ctx context.Context, l *Position, causes []*recantpb.Re
 			return &pb.RetraceResponse{Step: &recantpb.PathStep{Key: scan.Prefix, Version: scan.AsOf, Lost: true}}, nil
 		}
 	}
-	// The trace has passed this change, so no retry brings its cause back.
-	return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
-		"the path breaks off at a tainted change that read nothing tainted, as after a vouch for old disks; the conflict can still be resolved")
+	return nil, errBreaksOff
 }
+
+// stepToWitness goes on from a step that is a replay's late reader, to the version that the trace blames.
+func (s *Lists) stepToWitness(ctx context.Context, l *Position, from *pb.RetraceResponse, caller string) (*pb.RetraceResponse, error) {
+	if !s.rt.Layout().Has(format.Intents) {
+		return nil, errBreaksOff
+	}
+	step := from.GetStep()
+	c := &change.Change{Key: step.Key, Version: hlc.Timestamp(step.Version), Op: change.Op(step.Op), Reads: change.AppendRefs(nil, from.GetCauses())}
+	if step.Txn != "" {
+		c.Txn, _ = change.ParseTxnID(step.Txn) // a node wrote it
+	}
+	for _, scan := range from.GetScans() {
+		c.Scans = append(c.Scans, change.ScanOf(scan))
+	}
+	cause, err := s.trace.LateCause(ctx, l.Pass, c)
+	if err != nil || cause.Version == 0 {
+		return nil, cmp.Or[error](err, errBreaksOff)
+	}
+	return s.stepBack(ctx, l, []*recantpb.Ref{cause.Proto()}, nil, caller)
+}
+
+// The trace has passed such a change, so no retry brings its cause back.
+var errBreaksOff = recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND,
+	"the path breaks off at a tainted change that read nothing tainted, as after a vouch for old disks; the conflict can still be resolved")
 
 // draws reports whether a change is a resolve that may have read older versions of its key.
 func draws(c *change.Change) bool { return len(c.Drawn())+len(c.ScannedAt()) > 0 }

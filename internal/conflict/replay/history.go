@@ -12,6 +12,7 @@ import (
 	pb "github.com/harbor-mutual/recant/internal/conflict/replay/replaypb"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/table"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -175,6 +176,16 @@ func (s *Replays) handleTraced(ctx context.Context, r *replica.Replica, req *pb.
 					break
 				} else if place == 0 {
 					found.Keys, bytes = append(found.Keys, h.Key), bytes+len(h.Key)
+				}
+			}
+			withSpans := len(found.Keys)
+			for row, err := range table.ReadSways(v.Group, table.SwayRows(v.Pass.GetId())+scan.Prefix) { // a late scan leads to these in no other way
+				if err != nil {
+					return err
+				} else if found.TooLarge = found.TooLarge || bytes > mostAnswerBytes; found.TooLarge {
+					break
+				} else if _, traced := slices.BinarySearch(found.Keys[:withSpans], row.Key); !traced && scan.Place(row.Key) == 0 {
+					found.Keys, bytes = append(found.Keys, row.Key), bytes+len(row.Key)
 				}
 			}
 			if found.TooLarge {

@@ -132,7 +132,9 @@ func (j *judge) Append(header []byte, m *txn.Member, join func(*change.Change)) 
 	}
 	if err == nil {
 		table.NoteResolve(j.w, c)
-		j.written = append(j.written, c)
+		if j.written = append(j.written, c); r.Sway != nil {
+			err = table.NoteSway(j.w, c, r.Sway)
+		}
 	}
 	return err
 }

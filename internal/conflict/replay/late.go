@@ -15,8 +15,9 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A late reader read a swayed key before its resolve, and committed after the replay had looked for readers. The trace does not know
-// that what it read was wrong. So a replay looks again once it has written such a set, and every later replay does too.
+// A late reader read a swayed key before its resolve, and committed after the replay had looked for readers. If that was after the
+// resolve too, the trace taints it, by the sway that the resolve stores (lookup.Sways). Of an earlier one the trace knows nothing.
+// So a replay looks again once it has written such a set, and every later replay does too.
 // If the reader cannot be replayed, no conflict is left to show that, so its keys get a flag: a resolve that keeps the value,
 // and declares a bad version. That is a tainted repair, which opens a conflict.
 
@@ -87,6 +88,25 @@ func (l *line) lastReplay() uint64 {
 		}
 	}
 	return 0
+}
+
+// sway returns the versions of a key that the trace must take for wrong once its resolve has committed, or nil.
+func (l *line) sway(witnesses []*recantpb.Ref) *rollbackpb.Sway {
+	if !l.everSwayed || l.watchedAfter == 0 || len(witnesses) == 0 {
+		return nil
+	}
+	head := l.actual(uint64(hlc.Max))
+	sway := &rollbackpb.Sway{
+		First: max(l.actual(l.watchedAfter).GetVersion(), recantpb.NeverExisted), Last: max(head.Version, recantpb.NeverExisted),
+		Since: l.watchedAfter, Witnesses: witnesses,
+	}
+	if !l.changed() {
+		sway.Last, sway.Until = sway.Last-1, head.Commit
+	}
+	if sway.Last < sway.First {
+		return nil
+	}
+	return sway
 }
 
 // isLate reports whether the step is a late reader that no replay has settled.

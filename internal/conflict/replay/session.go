@@ -52,6 +52,8 @@ type session struct {
 	memos map[stepID]*memo
 	// links are those that a dry run would have written.
 	links map[string][]string
+	// swaysAfter is zero until the trace has been told to expect sways.
+	swaysAfter uint64
 }
 
 func (s *Replays) resume(ctx context.Context, turn *pb.Turn) (*session, error) {

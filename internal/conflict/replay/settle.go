@@ -113,9 +113,16 @@ func (x *session) write(ctx context.Context, g *graph, parts []part) (next []par
 	header := x.header(false)
 	var results []txn.Result
 	if !x.dry {
+		if x.swaysAfter == 0 && slices.ContainsFunc(parts, func(p part) bool { return p.swayed }) {
+			after, err := x.deps.Lookup.ExpectSways(ctx, x.rollback.ID)
+			if err != nil {
+				return nil, err
+			}
+			x.swaysAfter = uint64(after)
+		}
 		results = x.settlements.CommitEach(ctx, true, func(yield func(*txn.Transaction) bool) {
 			for _, p := range parts {
-				if len(p.together) > 0 && !yield(p.transaction(header, g.scope.AsOf)) {
+				if len(p.together) > 0 && !yield(p.transaction(header, max(g.scope.AsOf, x.swaysAfter))) {
 					return
 				}
 			}
@@ -131,7 +138,7 @@ func (x *session) write(ctx context.Context, g *graph, parts []part) (next []par
 		case refusal == nil:
 			x.settled(p)
 			for _, l := range p.rest {
-				next = append(next, part{set: &set{basis: p.basis}, together: []*line{l}})
+				next = append(next, part{set: &set{basis: p.basis, witnesses: p.witnesses}, together: []*line{l}})
 			}
 		case code == recantpb.Code_CODE_GUARD_VIOLATED:
 			g.abandon(p.set, all, &obstacle{"guard_violated", refusal.Message})
@@ -178,7 +185,7 @@ func (p part) transaction(header []byte, asOf uint64) *txn.Transaction {
 	t := &txn.Transaction{Header: header, After: hlc.Timestamp(asOf), Reads: change.RefProtos(p.sources)}
 	slices.SortFunc(p.together, func(a, b *line) int { return cmp.Compare(a.key, b.key) })
 	for _, l := range p.together {
-		r := &pb.Resolve{Replaces: l.actual(uint64(hlc.Max)).Version, Same: !l.changed(), Onset: l.onset}
+		r := &pb.Resolve{Replaces: l.actual(uint64(hlc.Max)).Version, Same: !l.changed(), Onset: l.onset, Sway: l.sway(p.witnesses)}
 		if !r.Same {
 			r.Value = l.final.json
 		}

@@ -134,14 +134,12 @@ func TestAReaderThatCommitsAfterAReplayIsFlagged(t *testing.T) {
 			operator, fns := b, client.Functions{"pay": pay}
 			operator.Client = b.cluster.Dial()
 			b.must(lookers[name](b, "payout", "paid", func() { aside(func() { operator.replay(id, fns, client.ReplayOptions{}, 2, "") }) }))
-			var broken error
 			if b.want("payout", "10.10", "paid", "false"); !b.isOpen(id, "paid") {
-				broken = errors.New("the payout exists, a record says that it does not, and nothing is open")
+				t.Error("the payout exists, a record says that it does not, and nothing is open")
 			}
-			knownbug.Shows(t, "replay-misses-late-reader", broken)
 
 			b.replay(id, fns, client.ReplayOptions{DryRun: true}, 0, "paid no_intent")
-			b.wantOpen(id, 0)
+			b.wantOpen(id, 1)
 			for range 2 {
 				b.replay(id, fns, client.ReplayOptions{}, 0, "paid no_intent")
 				b.wantOpen(id, 1)

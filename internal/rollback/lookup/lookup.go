@@ -5,6 +5,7 @@ package lookup
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -35,6 +36,13 @@ type Lookup struct {
 	membersOf   *route.Method[*pb.Members, *pb.Members]
 	storedBy    *route.Method[*pb.Stamp, *pb.Stamp]
 	bygone      *route.Method[*pb.RepairReads, *pb.RepairReads]
+	expectSways *route.Method[*pb.SwaysRequest, *pb.Stamp]
+	sways       *route.Method[*pb.SwaysRequest, *pb.Sways]
+	firstLate   *route.Method[*pb.Stamp, *pb.Stamp]
+	lateTxns    *route.Method[*pb.SwaysRequest, *pb.Swayed]
+
+	// knownSways has the *Sways of each rollback that has any.
+	knownSways sync.Map
 }
 
 // New registers the node's handlers.
@@ -48,6 +56,10 @@ func New(rt *route.Router, b *budget.Budget, rollbacks *record.Store) *Lookup {
 	s.membersOf = route.Register(rt, "rollback.membersOf", route.AnyReplica, s.handleMembersOf).Divided()
 	s.storedBy = route.Register(rt, "rollback.storedBy", route.AnyReplica, s.handleStoredBy)
 	s.bygone = route.Register(rt, "rollback.bygone", route.AnyReplica, s.handleBygone).ByKeys(keysRead)
+	s.expectSways = route.Register(rt, "rollback.expectSways", route.Leader|route.Writes, handleExpectSways)
+	s.sways = route.Register(rt, "rollback.sways", route.Leader, s.handleSways)
+	s.firstLate = route.Register(rt, "rollback.firstLate", route.Leader, s.handleFirstLate)
+	s.lateTxns = route.Register(rt, "rollback.lateTxns", route.Leader, s.handleLateTxns)
 	return s
 }
 

@@ -1157,7 +1157,9 @@ type StepRequest struct {
 	// How long to wait for those entries that the node has yet to be given.
 	WaitMicros uint32 `protobuf:"varint,35,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
 	// Asks after a request that was pending. It has only that one's pass, step, turn and at_rest.
-	Poll          bool `protobuf:"varint,36,opt,name=poll,proto3" json:"poll,omitempty"`
+	Poll bool `protobuf:"varint,36,opt,name=poll,proto3" json:"poll,omitempty"`
+	// For READ, SEARCH and the BEGIN of a shared window, if a replay has stored sways.
+	Swayed        *Swayed `protobuf:"bytes,61,opt,name=swayed,proto3" json:"swayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1430,13 @@ func (x *StepRequest) GetPoll() bool {
 		return x.Poll
 	}
 	return false
+}
+
+func (x *StepRequest) GetSwayed() *Swayed {
+	if x != nil {
+		return x.Swayed
+	}
+	return nil
 }
 
 // News is an entry of a search's log, from format 5. A large one is given to each node once, and requests then have only its name.
@@ -3162,6 +3171,270 @@ func (x *SharedKey) GetTargets() uint64 {
 	return 0
 }
 
+// Sway says that a replay found some versions of a key wrong, which the trace takes for clean. From format 5, as are the rest.
+type Sway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The first and the last of those versions, and the moments from which and before which a scan saw one.
+	First uint64 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	Since uint64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
+	Until uint64 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
+	// That of the replay's resolve.
+	Commit uint64 `protobuf:"fixed64,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Tainted versions, of up to two keys, that led to it.
+	Witnesses     []*recantpb.Ref `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sway) Reset() {
+	*x = Sway{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sway) ProtoMessage() {}
+
+func (x *Sway) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sway.ProtoReflect.Descriptor instead.
+func (*Sway) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Sway) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Sway) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Sway) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Sway) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Sway) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Sway) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Sway) GetWitnesses() []*recantpb.Ref {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Sways is also a row, with those of one key.
+type Sways struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sways         []*Sway                `protobuf:"bytes,1,rep,name=sways,proto3" json:"sways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sways) Reset() {
+	*x = Sways{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sways) ProtoMessage() {}
+
+func (x *Sways) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sways.ProtoReflect.Descriptor instead.
+func (*Sways) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Sways) GetSways() []*Sway {
+	if x != nil {
+		return x.Sways
+	}
+	return nil
+}
+
+// SwaysRequest asks about the commit times in a range.
+type SwaysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rollback      string                 `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	After         uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo          uint64                 `protobuf:"fixed64,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	LastSway      uint64                 `protobuf:"fixed64,4,opt,name=last_sway,json=lastSway,proto3" json:"last_sway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwaysRequest) Reset() {
+	*x = SwaysRequest{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwaysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwaysRequest) ProtoMessage() {}
+
+func (x *SwaysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwaysRequest.ProtoReflect.Descriptor instead.
+func (*SwaysRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *SwaysRequest) GetRollback() string {
+	if x != nil {
+		return x.Rollback
+	}
+	return ""
+}
+
+func (x *SwaysRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SwaysRequest) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *SwaysRequest) GetLastSway() uint64 {
+	if x != nil {
+		return x.LastSway
+	}
+	return 0
+}
+
+// Swayed is what a step must know to find the late readers in its range.
+type Swayed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit time of the rollback's last sway.
+	LastSway      uint64                `protobuf:"fixed64,1,opt,name=last_sway,json=lastSway,proto3" json:"last_sway,omitempty"`
+	Transactions  []*Swayed_Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swayed) Reset() {
+	*x = Swayed{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swayed) ProtoMessage() {}
+
+func (x *Swayed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swayed.ProtoReflect.Descriptor instead.
+func (*Swayed) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Swayed) GetLastSway() uint64 {
+	if x != nil {
+		return x.LastSway
+	}
+	return 0
+}
+
+func (x *Swayed) GetTransactions() []*Swayed_Transaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
 // It gives the entry to one node of each row, and that one to the rest of the row.
 type Gift_Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3172,7 +3445,7 @@ type Gift_Row struct {
 
 func (x *Gift_Row) Reset() {
 	*x = Gift_Row{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3457,7 @@ func (x *Gift_Row) String() string {
 func (*Gift_Row) ProtoMessage() {}
 
 func (x *Gift_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,6 +3476,67 @@ func (*Gift_Row) Descriptor() ([]byte, []int) {
 func (x *Gift_Row) GetNodes() []uint32 {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+// Those transactions among them that found a key absent, which only their first changes declare.
+type Swayed_Transaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commit        uint64                 `protobuf:"fixed64,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Witnesses     []*recantpb.Ref        `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swayed_Transaction) Reset() {
+	*x = Swayed_Transaction{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swayed_Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swayed_Transaction) ProtoMessage() {}
+
+func (x *Swayed_Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swayed_Transaction.ProtoReflect.Descriptor instead.
+func (*Swayed_Transaction) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{42, 0}
+}
+
+func (x *Swayed_Transaction) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Swayed_Transaction) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Swayed_Transaction) GetWitnesses() []*recantpb.Ref {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -3290,7 +3624,7 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x15.recant.v1.KeyOutcomeR\x04keys\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x1d\n" +
 	"\x05Stamp\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\x9d\t\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\"\xce\t\n" +
 	"\vStepRequest\x12/\n" +
 	"\x02do\x18\x01 \x01(\x0e2\x1f.recant.rollback.StepRequest.DoR\x02do\x12)\n" +
 	"\x04pass\x18\x02 \x01(\v2\x15.recant.rollback.PassR\x04pass\x122\n" +
@@ -3330,7 +3664,8 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x04news\x18' \x03(\v2\x15.recant.rollback.NewsR\x04news\x12\x1f\n" +
 	"\vwait_micros\x18# \x01(\rR\n" +
 	"waitMicros\x12\x12\n" +
-	"\x04poll\x18$ \x01(\bR\x04poll\"E\n" +
+	"\x04poll\x18$ \x01(\bR\x04poll\x12/\n" +
+	"\x06swayed\x18= \x01(\v2\x17.recant.rollback.SwayedR\x06swayed\"E\n" +
 	"\x02Do\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
@@ -3477,7 +3812,29 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\tSharedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tunit_keys\x18\x02 \x01(\rR\bunitKeys\x12\x18\n" +
-	"\atargets\x18\x03 \x01(\x04R\atargetsB>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"
+	"\atargets\x18\x03 \x01(\x04R\atargets\"\xb4\x01\n" +
+	"\x04Sway\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x06R\x05since\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x06R\x05until\x12\x16\n" +
+	"\x06commit\x18\x06 \x01(\x06R\x06commit\x12,\n" +
+	"\twitnesses\x18\a \x03(\v2\x0e.recant.v1.RefR\twitnesses\"4\n" +
+	"\x05Sways\x12+\n" +
+	"\x05sways\x18\x01 \x03(\v2\x15.recant.rollback.SwayR\x05sways\"r\n" +
+	"\fSwaysRequest\x12\x1a\n" +
+	"\brollback\x18\x01 \x01(\tR\brollback\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x13\n" +
+	"\x05up_to\x18\x03 \x01(\x06R\x04upTo\x12\x1b\n" +
+	"\tlast_sway\x18\x04 \x01(\x06R\blastSway\"\xd9\x01\n" +
+	"\x06Swayed\x12\x1b\n" +
+	"\tlast_sway\x18\x01 \x01(\x06R\blastSway\x12G\n" +
+	"\ftransactions\x18\x02 \x03(\v2#.recant.rollback.Swayed.TransactionR\ftransactions\x1ai\n" +
+	"\vTransaction\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12,\n" +
+	"\twitnesses\x18\x03 \x03(\v2\x0e.recant.v1.RefR\twitnessesB>Z<github.com/harbor-mutual/recant/internal/rollback/rollbackpbb\x06proto3"
 
 var (
 	file_internal_rollback_rollbackpb_rollback_proto_rawDescOnce sync.Once
@@ -3492,7 +3849,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
@@ -3534,24 +3891,29 @@ var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(*ConflictRequest)(nil),         // 37: recant.rollback.ConflictRequest
 	(*ConflictResponse)(nil),        // 38: recant.rollback.ConflictResponse
 	(*SharedKey)(nil),               // 39: recant.rollback.SharedKey
-	(*Gift_Row)(nil),                // 40: recant.rollback.Gift.Row
-	nil,                             // 41: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 42: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 43: recant.rollback.TraceResponse.UnconditionalEntry
-	(*recantpb.Selector)(nil),       // 44: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 45: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 46: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 47: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 48: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 49: recant.v1.Change
-	(*recantpb.Error)(nil),          // 50: recant.v1.Error
-	(*recantpb.Count)(nil),          // 51: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 52: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 53: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 54: recant.v1.Conflict
+	(*Sway)(nil),                    // 40: recant.rollback.Sway
+	(*Sways)(nil),                   // 41: recant.rollback.Sways
+	(*SwaysRequest)(nil),            // 42: recant.rollback.SwaysRequest
+	(*Swayed)(nil),                  // 43: recant.rollback.Swayed
+	(*Gift_Row)(nil),                // 44: recant.rollback.Gift.Row
+	nil,                             // 45: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 46: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 47: recant.rollback.TraceResponse.UnconditionalEntry
+	(*Swayed_Transaction)(nil),      // 48: recant.rollback.Swayed.Transaction
+	(*recantpb.Selector)(nil),       // 49: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 50: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 51: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 52: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 53: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 54: recant.v1.Change
+	(*recantpb.Error)(nil),          // 55: recant.v1.Error
+	(*recantpb.Count)(nil),          // 56: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 57: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 58: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 59: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	44, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	49, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
 	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
 	39, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
 	7,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
@@ -3560,53 +3922,58 @@ var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
 	5,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
 	1,  // 7: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
 	1,  // 8: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	45, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	46, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	50, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	51, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
 	0,  // 11: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
 	1,  // 12: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
 	2,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
 	21, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	47, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	52, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
 	18, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
 	22, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
 	4,  // 18: recant.rollback.StepRequest.fields:type_name -> recant.rollback.JoinedField
 	15, // 19: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
-	14, // 20: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
-	15, // 21: recant.rollback.Gift.entry:type_name -> recant.rollback.News
-	40, // 22: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
-	21, // 23: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	47, // 24: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	18, // 25: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	22, // 26: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	47, // 27: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	19, // 28: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	48, // 29: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	48, // 30: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 31: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	38, // 32: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	49, // 33: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	5,  // 34: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	50, // 35: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	50, // 36: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	48, // 37: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
-	1,  // 38: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 39: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	41, // 40: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	42, // 41: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	51, // 42: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
-	1,  // 43: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	52, // 44: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	43, // 45: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	53, // 46: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
-	1,  // 47: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	54, // 48: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	25, // 49: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	2,  // 50: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	43, // 20: recant.rollback.StepRequest.swayed:type_name -> recant.rollback.Swayed
+	14, // 21: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
+	15, // 22: recant.rollback.Gift.entry:type_name -> recant.rollback.News
+	44, // 23: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
+	21, // 24: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	52, // 25: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	18, // 26: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	22, // 27: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	52, // 28: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	19, // 29: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	53, // 30: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	53, // 31: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	2,  // 32: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	38, // 33: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	54, // 34: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	5,  // 35: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	55, // 36: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	55, // 37: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	53, // 38: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	1,  // 39: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
+	2,  // 40: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	45, // 41: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	46, // 42: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	56, // 43: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	1,  // 44: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
+	57, // 45: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	47, // 46: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	58, // 47: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	1,  // 48: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
+	59, // 49: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	25, // 50: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	53, // 51: recant.rollback.Sway.witnesses:type_name -> recant.v1.Ref
+	40, // 52: recant.rollback.Sways.sways:type_name -> recant.rollback.Sway
+	48, // 53: recant.rollback.Swayed.transactions:type_name -> recant.rollback.Swayed.Transaction
+	2,  // 54: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	53, // 55: recant.rollback.Swayed.Transaction.witnesses:type_name -> recant.v1.Ref
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_rollback_rollbackpb_rollback_proto_init() }
@@ -3620,7 +3987,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -121,6 +122,8 @@ func (s *Tracer) handleCheck(ctx context.Context, r *replica.Replica, req *pb.Ch
 			}
 			resp.Touched, err = s.index.Outdated(all.lead)
 			resp.Touched = append(resp.Touched, all.watched.Touched(ctx, job, w.window.Touches, scans)...)
+			swayed, swaysErr := swaysTouched(ctx, job, r.Store(), w.window.Touches, scans)
+			resp.Touched, err = append(resp.Touched, swayed...), cmp.Or(err, swaysErr)
 		}
 	}
 	if all.lead.Ctx.Err() != nil {

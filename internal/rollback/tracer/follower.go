@@ -91,7 +91,7 @@ func (f *Follower) skip(r *recent) (behind bool) {
 	for {
 		saved := f.trace.savedNow()
 		w := r.windowAfter(saved.Through)
-		if w == nil || !f.wasChecked(saved, w) || w.touched[f.trace.groups.pass.GetId()] || w.labels.Meet(f.concern, saved.Through) {
+		if w == nil || f.trace.groups.swaying.wakeful.Load() || !f.wasChecked(saved, w) || w.touched[f.trace.groups.pass.GetId()] || w.labels.Meet(f.concern, saved.Through) {
 			return f.joined && saved.Through < r.end
 		}
 		saved.Through, f.unstored = w.UpTo, true

@@ -46,7 +46,9 @@ func (s *source) probing(changes iter.Seq2[*change.Change, error]) iter.Seq2[*ch
 
 // LostRead implements trace.Source. For no pass it only notes that there may be one, as such a window serves all rollbacks.
 func (s *source) LostRead(c *change.Change) change.Ref {
-	if s.losses == nil {
+	if s.lateReaders != nil { // a rollback of a gap is never replayed
+		return s.lateReaders.CauseOf(c)
+	} else if s.losses == nil {
 		return change.Ref{}
 	}
 	read := s.losses.ReadBy(c, s.Partitions())

@@ -40,8 +40,9 @@ type parts struct {
 // worker has one part do one request at a time, in the background, so that no call is long. It keeps
 // the last reply, as a call may be repeated.
 type worker struct {
-	part *trace.Part
-	job  *budget.Job // the part's
+	part   *trace.Part
+	source *source     // the part's
+	job    *budget.Job // the part's
 	// These are under the lock of the parts.
 	last    *turn
 	askedAt time.Time
@@ -105,7 +106,8 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 			return nil, nil
 		}
 		job := s.budget.Start(budget.Trace, "")
-		w = &worker{part: s.newPart(all, req, job), job: job, last: &turn{cancel: func() {}, done: make(chan struct{})}}
+		part, source := s.newPart(all, req, job)
+		w = &worker{part: part, source: source, job: job, last: &turn{cancel: func() {}, done: make(chan struct{})}}
 		close(w.last.done)
 		if !all.lead.Go(func() { all.watch(name, w) }) {
 			return nil, nil
@@ -137,6 +139,9 @@ func (s *Tracer) turnFor(all *parts, req *pb.StepRequest) (*worker, *turn) {
 		<-before.done
 		w.job.SetCaller(callerOf(req))
 		if t.err = s.rt.Reach(ctx, all.lead.Replica, hlc.Timestamp(req.GetUpTo())); t.err == nil {
+			t.err = s.learnSways(ctx, w.source, req)
+		}
+		if t.err == nil {
 			t.resp, t.err = w.part.Handle(ctx, req)
 		}
 		if t.err != nil && ctx.Err() != nil {
@@ -181,7 +186,7 @@ func callerOf(req *pb.StepRequest) string {
 	return req.GetPass().GetId()
 }
 
-func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trace.Part {
+func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) (*trace.Part, *source) {
 	r, p, targets := all.lead.Replica, req.GetPass(), target.Share(req.GetTargets())
 	source := &source{Group: r.Store(), pass: p, targets: targets, set: targets.Set, job: job, holds: fanout.HeldBy(s.rt, r)}
 	c := trace.Config{
@@ -209,5 +214,5 @@ func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) *trac
 		c.Plan, c.Marks = table.SpaceOf(r, table.IndexRows(&pb.Pass{Id: p.GetId(), Dry: true})), s.index.MarksFor(all.lead, p)
 		c.SpansSaved = func() { all.watched.Changed(p.GetId(), 0) }
 	}
-	return trace.NewPart(c)
+	return trace.NewPart(c), source
 }

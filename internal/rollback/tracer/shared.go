@@ -73,7 +73,7 @@ func (s *sharedWindows) seenBy(ctx context.Context, id uint64, source *source) (
 	switch {
 	case !ready:
 		return nil, trace.ErrLost
-	case w.labels.MayBeBy(source.pass.GetId()), w.labels.Meet(target.NamesOf(source.targets.GetSelect()), w.window.After):
+	case source.lateReaders != nil, w.labels.MayBeBy(source.pass.GetId()), w.labels.Meet(target.NamesOf(source.targets.GetSelect()), w.window.After):
 		return w.window.Reread(ctx, source, source.job)
 	}
 	return w.window, nil

@@ -30,6 +30,8 @@ type source struct {
 	labels target.Labels
 	// losses is nil unless the pass lists what was built on those. For no pass it has all that may be lost.
 	losses *lookup.Losses
+	// lateReaders is nil unless a replay has stored sways. It is for the step under way.
+	lateReaders *lookup.LateReaders
 	// rulesSince is above the resolves that were drafted by the rules before format 4, if the pass has that format's.
 	rulesSince hlc.Timestamp
 }
@@ -85,7 +87,7 @@ func (s *source) Selected(ctx context.Context, r store.Range) iter.Seq2[*change.
 	if s.losses != nil { // no index has the readers of a range of versions
 		return s.Skim(r)
 	}
-	return s.set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After)
+	return s.withLateReaders(s.set.CutAt(r.UpTo).Candidates(ctx, s.job, s.Group, s.holds, r.After), r)
 }
 
 func (s *source) PrefetchRecords(versions []hlc.Timestamp) {

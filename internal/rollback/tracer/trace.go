@@ -69,8 +69,13 @@ func (n *news) tell(err error) *news {
 func newTrace(s *Tracer, lead *term.Term, p *pb.Pass, rec *record.Record) (t *Trace, err error) {
 	t = &Trace{
 		tracer: s, lead: lead, woken: make(chan struct{}, 1), news: &news{ready: make(chan struct{})},
-		groups: &groups{Tracer: s, pass: p, targets: rec.Targets()},
+		groups: &groups{Tracer: s, pass: p, targets: rec.Targets(), swaying: swaying{home: lead.Replica, asking: make(chan struct{}, 1)}},
 	}
+	swayed, err := t.groups.expectsSways()
+	if err != nil {
+		return nil, err
+	}
+	t.groups.swaying.wakeful.Store(swayed)
 	c := trace.DriverConfig{
 		Cluster: t.groups, Pass: p, Targets: rec.Targets(), Pacer: s.budget.Start(budget.Trace, p.GetId()), Rows: table.SpaceOf(lead.Replica, table.TraceRows(p)),
 		Helpers: s.helpersFor(p), Log: s.log, FewScans: s.fewScans, SmallNews: s.smallNews, LeastAllowance: s.leastAllowance, RoundBytes: s.roundBytes, Memory: &s.memory, AtRest: func() bool { return t.underWay.Load() == 0 },

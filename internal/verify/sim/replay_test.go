@@ -15,7 +15,20 @@ import (
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/twodays"
+	"github.com/harbor-mutual/recant/recantpb"
 )
+
+func (s *scenario) dialForReplay() *client.Client {
+	config := client.Config{Token: s.token, DialOptions: []grpc.DialOption{grpc.WithContextDialer(s.callers.Dial)}}
+	for _, m := range s.machines {
+		config.Addrs = append(config.Addrs, m.address())
+	}
+	c, err := client.Dial(s.t.Context(), config)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return c
+}
 
 // playDays plays some random days. RECANT_REPLAY_DAYS plays so many others instead.
 func playDays(t *testing.T, days int, prepare func(s *scenario, d *twodays.Day) (stop func())) {
@@ -28,14 +41,7 @@ func playDays(t *testing.T, days int, prepare func(s *scenario, d *twodays.Day) 
 			sh := fourGroups()
 			sh.seed = seed
 			runScenario(t, sh, func(s *scenario) {
-				config := client.Config{Token: s.token, DialOptions: []grpc.DialOption{grpc.WithContextDialer(s.callers.Dial)}}
-				for _, m := range s.machines {
-					config.Addrs = append(config.Addrs, m.address())
-				}
-				c, err := client.Dial(s.t.Context(), config)
-				if err != nil {
-					s.t.Fatal(err)
-				}
+				c := s.dialForReplay()
 				defer c.Close()
 				ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Minute)
 				defer cancel()
@@ -81,5 +87,60 @@ func TestAReplayOutlivesKillsCutsAndASplit(t *testing.T) {
 			})
 		}
 		return faults.Wait
+	})
+}
+
+func TestALateReaderIsTaintedAfterASplitAndUnderEachLeader(t *testing.T) {
+	runScenario(t, fourGroups(), func(s *scenario) {
+		c, ctx := s.dialForReplay(), s.t.Context()
+		defer c.Close()
+		must := func(_ any, err error) {
+			s.t.Helper()
+			if err != nil {
+				s.t.Fatal(err)
+			}
+		}
+		pay := func(tx *client.Tx, _ []byte) error {
+			premium, err := tx.Get("premium")
+			if err != nil {
+				return err
+			} else if string(premium.Value) == "1" {
+				return tx.Put("payout", premium.Value)
+			}
+			return tx.Put("refused", premium.Value)
+		}
+		must(c.Put(ctx, client.Write{Key: "premium", Value: []byte("1")}))
+		must(c.Put(ctx, client.Write{Key: "premium", Value: []byte("10"), Overwrite: true, Run: "bad"}))
+		must(c.Transact(ctx, func(tx *client.Tx) error {
+			tx.Intent = &client.Intent{Name: "pay", Args: []byte("{}")}
+			return pay(tx, nil)
+		}))
+		r, err := c.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "bad"}})
+		must(r, err)
+		must(c.WaitRollback(ctx, r.Id, nil))
+		must(c.Replay(ctx, r.Id, client.Functions{"pay": pay}, client.ReplayOptions{}))
+
+		late := uint64(0)
+		readLate := func(when string) {
+			absent := client.Transaction{ReadSets: []client.ReadSet{client.ReadSetOf(client.Record{Key: "payout"})}}
+			for range 5 {
+				late++
+				absent.Writes = append(absent.Writes, client.Write{Op: client.OpPut, Key: fmt.Sprint("unpaid/", late), Value: []byte("0")})
+			}
+			must(c.Commit(ctx, absent))
+			now, err := c.WaitRollback(ctx, r.Id, nil)
+			if must(now, err); now.Counts.Open != late {
+				s.t.Fatalf("%s %d conflicts are open, want %d", when, now.Counts.Open, late)
+			}
+		}
+		readLate("at first")
+		s.splitInto(8)
+		readLate("after the split")
+		for _, m := range s.machines {
+			m.killAtOnce()
+			readLate("with a node down")
+			m.start()
+			readLate("once it is back")
+		}
 	})
 }

@@ -1068,11 +1068,13 @@ type Resolve struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replaces uint64                 `protobuf:"fixed64,1,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// It keeps the value. Otherwise an empty one deletes the record.
-	Same          bool                  `protobuf:"varint,2,opt,name=same,proto3" json:"same,omitempty"`
-	Value         []byte                `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Onset         uint64                `protobuf:"fixed64,4,opt,name=onset,proto3" json:"onset,omitempty"`
-	Reads         []*recantpb.Ref       `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
-	Scans         []*recantpb.ScanRange `protobuf:"bytes,6,rep,name=scans,proto3" json:"scans,omitempty"`
+	Same  bool                  `protobuf:"varint,2,opt,name=same,proto3" json:"same,omitempty"`
+	Value []byte                `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Onset uint64                `protobuf:"fixed64,4,opt,name=onset,proto3" json:"onset,omitempty"`
+	Reads []*recantpb.Ref       `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
+	Scans []*recantpb.ScanRange `protobuf:"bytes,6,rep,name=scans,proto3" json:"scans,omitempty"`
+	// Set if the key was swayed. It lacks what only the commit can tell.
+	Sway          *rollbackpb.Sway `protobuf:"bytes,7,opt,name=sway,proto3" json:"sway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *Resolve) GetReads() []*recantpb.Ref {
 func (x *Resolve) GetScans() []*recantpb.ScanRange {
 	if x != nil {
 		return x.Scans
+	}
+	return nil
+}
+
+func (x *Resolve) GetSway() *rollbackpb.Sway {
+	if x != nil {
+		return x.Sway
 	}
 	return nil
 }
@@ -1232,14 +1241,15 @@ const file_internal_conflict_replay_replaypb_replay_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12/\n" +
 	"\x06author\x18\x03 \x01(\v2\x17.recant.rollback.AuthorR\x06author\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05flags\x18\x05 \x01(\bR\x05flags\"\xb7\x01\n" +
+	"\x05flags\x18\x05 \x01(\bR\x05flags\"\xe2\x01\n" +
 	"\aResolve\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x06R\breplaces\x12\x12\n" +
 	"\x04same\x18\x02 \x01(\bR\x04same\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05onset\x18\x04 \x01(\x06R\x05onset\x12$\n" +
 	"\x05reads\x18\x05 \x03(\v2\x0e.recant.v1.RefR\x05reads\x12*\n" +
-	"\x05scans\x18\x06 \x03(\v2\x14.recant.v1.ScanRangeR\x05scansBCZAgithub.com/harbor-mutual/recant/internal/conflict/replay/replaypbb\x06proto3"
+	"\x05scans\x18\x06 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x12)\n" +
+	"\x04sway\x18\a \x01(\v2\x15.recant.rollback.SwayR\x04swayBCZAgithub.com/harbor-mutual/recant/internal/conflict/replay/replaypbb\x06proto3"
 
 var (
 	file_internal_conflict_replay_replaypb_replay_proto_rawDescOnce sync.Once
@@ -1279,6 +1289,7 @@ var file_internal_conflict_replay_replaypb_replay_proto_goTypes = []any{
 	(*recantpb.ScanRange)(nil),     // 21: recant.v1.ScanRange
 	(*recantpb.Intent)(nil),        // 22: recant.v1.Intent
 	(*rollbackpb.Author)(nil),      // 23: recant.rollback.Author
+	(*rollbackpb.Sway)(nil),        // 24: recant.rollback.Sway
 }
 var file_internal_conflict_replay_replaypb_replay_proto_depIdxs = []int32{
 	17, // 0: recant.replay.Turn.request:type_name -> recant.v1.ReplayRequest
@@ -1302,12 +1313,13 @@ var file_internal_conflict_replay_replaypb_replay_proto_depIdxs = []int32{
 	23, // 18: recant.replay.Header.author:type_name -> recant.rollback.Author
 	20, // 19: recant.replay.Resolve.reads:type_name -> recant.v1.Ref
 	21, // 20: recant.replay.Resolve.scans:type_name -> recant.v1.ScanRange
-	6,  // 21: recant.replay.Line.AtEntry.value:type_name -> recant.replay.Entry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 21: recant.replay.Resolve.sway:type_name -> recant.rollback.Sway
+	6,  // 22: recant.replay.Line.AtEntry.value:type_name -> recant.replay.Entry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_conflict_replay_replaypb_replay_proto_init() }

@@ -32,6 +32,27 @@ Each of three rounds ran the first version, PostgreSQL, 0.4.0, and then `74bea3f
 The host withheld under 0.3 s from the servers' cores in every run. **The rate, the servers' CPU and the gates held are level with 0.4.0's.** Three figures lean the wrong way: the saves' p99 in two runs, the first undo, and the drill's own CPU, by 7%.
 **130,000 is missed.** Six cores allow 46 µs a change at that rate.
 
+### Again, after the last fixes
+
+`fcdf2f76` has the release's code. It took turns with 0.4.0 on another such machine, at 110,000.
+
+| | Gate | `fcdf2f76` | 0.4.0 |
+| --- | --- | --- | --- |
+| All gates held | | **no; no; no** | **no; no**; yes |
+| Changes a second | | 107,165; 108,822; 108,015 | 111,296; 103,198; 109,012 |
+| Dropped, thousands | 0 | **41.5**; 0; **9** | 0; **296**; 0 |
+| Backlog, thousands | 55 | 9; 1; 10 | 3; **233**; 21 |
+| Saves' p99 in the worst 10 s, ms | 25 | 15.6; **45.7**; 14.7 | **39.4; 89.1**; 15.6 |
+| Reads', the same | 25 | 8.2; 7.9; 7.6 | 13.2; 11.1; 8.0 |
+| First audit pages' p99, ms | 100 | 30; 28; 27 | 28; 27; 22 |
+| First undo, s | | 5.0; 6.3; 4.4 | 6.4; 4.8; 2.7 |
+| Servers' µs a change | | 50.1; 47.7; 48.4 | 46.6; 50.8; 46.7 |
+| The drill's | | 29.1; 27.0; 26.9 | 24.6; 25.6; 23.4 |
+| Seeds | | 2180498340; 2137812971; 3228423921 | 1675075288; 3565524506; 2629957581 |
+
+**110,000 is at the edge for both.** Over the six runs of each, 0.5.0 held every gate twice and 0.4.0 three times. The servers' CPU cannot be told apart.
+The drill's own was higher in every run, here by about 12%. That is the Go client and the checks together, and we did not find which.
+
 ### PostgreSQL
 
 Version 18.6 was started and loaded anew in each round. It warmed up for 5 s, and ran each rate for 20 s with four job sessions. Its history grew by exactly the acknowledged changes. Its driver takes no seed.

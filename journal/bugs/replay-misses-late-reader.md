@@ -32,7 +32,8 @@ The version that the reader declares is clean to the trace, which has long passe
 
 - A resolve is never a late reader, since it declares old versions as a matter of course. So a repair by hand that read the old value is not flagged. `replay.TestARepairThatIsALateReaderStaysOpen` is expected to fail.
 - It lists too much where it cannot tell: a lookup under the key's prefix, a read of a version that was right for a while, or a reader that saves after the replay was undone.
-- Sways are kept for ever. Each node holds a rollback's in memory, and each group reads all its own for every window of the watcher. That has not been measured.
+- Sways are kept for ever. Each node holds a rollback's in memory, and each group reads all its own for every window of the watcher. With 50,000, three nodes used about 0.16 of a core more, in one run on busy cores.
+- By the code, a node remembers sways through a recovery that loses them. It may then flag a reader too many, until it restarts. That was not seen on real nodes.
 - A recovery that loses the announcing row leaves the old behaviour, until a replay writes sways again.
 
 Tests: `replay.TestAReaderThatCommitsAfterAReplayIsFlagged`, those of `replay/late_test.go`, and `sim.TestALateReaderIsTaintedAfterASplitAndUnderEachLeader`.

@@ -6,7 +6,7 @@ import (
 )
 
 // Version is that of the release which this source is, or leads up to.
-const Version = "0.5.0"
+const Version = "0.6.0"
 
 // Release names this build: its Version and, if Go has stamped those, its commit's time and hash.
 func Release() string {

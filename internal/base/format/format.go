@@ -12,9 +12,9 @@ type Number uint8
 // A build writes two formats, and reads all.
 const (
 	// Previous is what the last release writes, and this one until the finalize.
-	Previous Number = 4
+	Previous Number = 5
 	// Newest is what this release writes from then on.
-	Newest Number = 5
+	Newest Number = 6
 )
 
 // Framing is the number at the start of the log's frames, manifests and copies, whose own form has not changed since.

@@ -64,6 +64,10 @@ const (
 	BackupEpochs Feature = 5
 	// Images lets a backup hold its groups' images, and a layout read history from a backup's place.
 	Images Feature = 5
+	// WitnessedImages has a second replica confirm an image before it is signed. No image is made without that.
+	WitnessedImages Feature = 6
+	// CopyScopes has the copying of a restored history say for which archive and regions it holds, and the standby read it back.
+	CopyScopes Feature = 6
 	// Canvasses let a follower answer a read of the present, with a majority and no leader.
 	Canvasses Feature = 5
 

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.harbormutual</groupId>
   <artifactId>recant-client</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <name>Recant client</name>
   <description>A client for Recant's HTTP API</description>
   <licenses>

@@ -129,8 +129,10 @@ func (r *rollCall) greet(ctx context.Context, n cluster.Node) (peer.Greeting, er
 	return g, err
 }
 
-// hasUpgraded goes by this build's word alone. To an earlier one, only format 1 is old.
-func hasUpgraded(g peer.Greeting) bool { return g.Upgraded && g.Newest != 0 }
+// hasUpgraded takes no earlier build's word, since that still writes a format that is old to this one.
+func hasUpgraded(g peer.Greeting) bool { return g.Upgraded && !isEarlierBuild(g) }
+
+func isEarlierBuild(g peer.Greeting) bool { return g.Newest < format.Newest }
 
 func (r *rollCall) othersIn(layout *cluster.Layout) []cluster.Node {
 	return slices.DeleteFunc(layout.Members(), func(n cluster.Node) bool { return n.ID == r.self.ID })
@@ -215,7 +217,7 @@ func (r *rollCall) awaitUpgraded(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return errStopped
 	}
-	return recantpb.Invalidf("this folder is from a release before 0.4.0, or from a cluster whose upgrade to 0.4.0 was never finalized. Nothing has been changed. "+
+	return recantpb.Invalidf("this folder is from a release before 0.5.0, or from a cluster whose upgrade to 0.5.0 was never finalized. Nothing has been changed. "+
 		"To upgrade, take a backup with the old program, stop every node, and start each with --upgrade (for a local cluster: recant local up --upgrade). "+
 		"That cannot be undone. If the cluster is in format %d or later already, and only this folder is old, start another node first", format.Previous)
 }
@@ -233,7 +235,7 @@ func (r *rollCall) round(ctx context.Context, nodes []cluster.Node) (missing []c
 		case hasUpgraded(g):
 			anyUpgraded.Store(true)
 			enough()
-		case errors.Is(err, peer.ErrFormat1), err == nil && g.Newest == 0: // even if it is named: it is not absent
+		case errors.Is(err, peer.ErrFormat1), err == nil && isEarlierBuild(g): // even if it is named: it is not absent
 			return "still runs an earlier release"
 		case g.Unwilling:
 			return "was started without --upgrade"

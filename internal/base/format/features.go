@@ -5,7 +5,7 @@ package format
 // Once that format is Previous, the feature is always there: delete its line, and the code for its absence.
 type Feature Number
 
-// Each is a line such as "Name Feature = 5", under a comment that says what it adds.
+// Each is a line such as "Name Feature = 6", under a comment that says what it adds.
 const (
 	// Records and transactions.
 
@@ -83,8 +83,9 @@ const (
 
 	// NamedOpenLists refuses a gRPC request that changes records, unless it names the lists that it leaves open.
 	NamedOpenLists Feature = 5
-	// TracedTokensOnly ends the tokens of release 0.1.0 that pass for the cluster's first.
-	TracedTokensOnly Feature = 5
+	// TracedTokensOnly ends the tokens of release 0.1.0 that pass for the cluster's first. It is always the newest format,
+	// since a cluster that has taken --upgrade can still have such tokens.
+	TracedTokensOnly = Feature(Newest)
 	// Odometer is the cluster's running time, which heartbeats and tokens carry.
 	Odometer Feature = 5
 )

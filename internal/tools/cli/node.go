@@ -25,7 +25,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-const upgradeUsage = "take a cluster from before release 0.4.0, or never finalized on that, to format 4; all nodes must be stopped first, and it cannot be undone"
+const upgradeUsage = "take a cluster from before release 0.5.0, or never finalized on that, to format 5; all nodes must be stopped first, and it cannot be undone"
 
 func (a *app) nodeCommand() *cobra.Command {
 	var o node.Options

@@ -27,9 +27,10 @@ const (
 	firstRelease  = "2c32cb6"
 	secondRelease = "8c464cd"
 	thirdRelease  = "f380cd7"
-	lastRelease   = "7aaba1c5"
-	lastFormat    = 4
-	newestFormat  = 5
+	fourthRelease = "7aaba1c5"
+	lastRelease   = "26751c39"
+	lastFormat    = 5
+	newestFormat  = 6
 )
 
 // upgrade kills any node that runs, and starts all with a build and --upgrade.

@@ -61,7 +61,7 @@ func TestFromTheFirstRelease(t *testing.T) {
 			t.Log("the release was stopped too late, so a new cluster starts")
 		}
 	})
-	t.Run("an edited provider", func(t *testing.T) { editedProvider(up(t, first), first, compileRelease(t, lastRelease), this) })
+	t.Run("an edited provider", func(t *testing.T) { editedProvider(up(t, first), first, compileRelease(t, fourthRelease), this) })
 	t.Run("a corrected provider", func(t *testing.T) { correctedProvider(up(t, first), first, this) })
 }
 

@@ -19,7 +19,8 @@ func fromEachOldFormat(t *testing.T, test func(s site, old, this build)) {
 	slow.Test(t)
 	this := compile(t)
 	for name, commits := range map[string][]string{
-		"0.1.0": {firstRelease}, "0.2.0": {secondRelease}, "0.3.0": {thirdRelease}, "0.4.0, never finalized": {thirdRelease, lastRelease},
+		"0.1.0": {firstRelease}, "0.2.0": {secondRelease}, "0.3.0": {thirdRelease}, "0.4.0": {fourthRelease},
+		"0.5.0, never finalized": {fourthRelease, lastRelease},
 	} {
 		t.Run(name, func(t *testing.T) {
 			old := compileRelease(t, commits[0])
@@ -120,11 +121,11 @@ func TestAnOldClusterUpgradesWithoutANode(t *testing.T) {
 	})
 }
 
-// Its identity is from before format 4, and nothing else in its folder says what has happened since.
+// Its identity is from before format 5, and nothing else in its folder says what has happened since.
 func TestAnEmptiedNodeOfAFinalizedClusterNeedsNoFlag(t *testing.T) {
 	slow.Test(t)
-	third, last, this := compileRelease(t, thirdRelease), compileRelease(t, lastRelease), compile(t)
-	s := up(t, third)
+	fourth, last, this := compileRelease(t, fourthRelease), compileRelease(t, lastRelease), compile(t)
+	s := up(t, fourth)
 	check(s.Down(t.Context()))
 	s.run(last, "local", "up")
 	s.run(last, "cluster", "finalize")

@@ -56,20 +56,17 @@ func handOut(s site, first, this build) (finalize func()) {
 	}
 }
 
-// The last release finalized, and so no longer looked for the first one's tokens at a revocation.
+// Release 0.4.0 finalized, and so no longer looked for the first one's tokens at a revocation.
 func TestWhatGoesBackToAnUntracedTokenIsRefused(t *testing.T) {
 	slow.Test(t)
-	first, last, this := compileRelease(t, firstRelease), compileRelease(t, lastRelease), compile(t)
+	first, fourth, this := compileRelease(t, firstRelease), compileRelease(t, fourthRelease), compile(t)
 	s := up(t, first)
 	olga := s.issue(first, s.Token, "olga", "operator")
 	check(s.Down(t.Context()))
-	s.run(last, "local", "up")
-	s.run(last, "cluster", "finalize")
-	ofOlga, traced := s.issue(last, olga.Token, "job", "reader"), s.issue(last, s.Token, "job", "reader")
-	for _, name := range threeNodes {
-		check(s.restart(name, this))
-		s.awaitWhole(s.dial(s.Token), lastFormat)
-	}
+	s.run(fourth, "local", "up")
+	s.run(fourth, "cluster", "finalize")
+	ofOlga, traced := s.issue(fourth, olga.Token, "job", "reader"), s.issue(fourth, s.Token, "job", "reader")
+	s.upgrade(this)
 	s.wantGood(false, olga, ofOlga)
 	s.wantGood(true, traced)
 

@@ -69,14 +69,14 @@ func TestAnEarlierReleaseCannotLeadAnUpgradedNodeIntoALoss(t *testing.T) {
 	s.run(last, "cluster", "status", "--wait-whole", "1m")
 	s.loseTwo(last)
 	check(s.restart("n1", next))
-	// Release 0.4.0 compares the builds itself, or else the upgraded node refuses it.
+	// The last release compares the builds itself, or else the upgraded node refuses it.
 	refusal := regexp.MustCompile("must run one release|n2 runs an earlier release")
 	for via := range 2 {
 		s.wantPlanRefused(via, refusal)
 	}
 }
 
-// Release 0.4.0 would make this plan, as it loses nothing.
+// The last release would make this plan, as it loses nothing.
 func TestAnEarlierReleaseLeadsNoRecoveryOfAnUpgradedNode(t *testing.T) {
 	slow.Test(t)
 	last, next := compileRelease(t, lastRelease), compile(t)

@@ -53,6 +53,7 @@
         <version>${surefire.version}</version>
         <configuration>
           <trimStackTrace>false</trimStackTrace>
+          <argLine>-Djdk.httpclient.enableAllMethodRetry=true -Djava.util.concurrent.ForkJoinPool.common.parallelism=2</argLine>
         </configuration>
       </plugin>
       <plugin>

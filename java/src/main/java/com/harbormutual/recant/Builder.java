@@ -30,7 +30,7 @@ public final class Builder {
   private final List<String> urls;
   private final Supplier<String> token;
   private final HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-  private ObjectMapper mapper = Json.MAPPER;
+  private Mapper mapper = Mapper.PLAIN;
   private Duration retryFor = Duration.ofSeconds(30);
   private Duration timeout = Duration.ofSeconds(10);
   private Consumer<JsonNode> onGap = gap -> System.getLogger(Recant.class.getName())
@@ -78,9 +78,12 @@ public final class Builder {
     return this;
   }
 
-  /** Converts your classes to and from values with a copy of this mapper, as for java.time. The copy keeps numbers exact. */
+  /**
+   * Converts your classes to and from values with a copy of this mapper, as for java.time. The copy keeps numbers exact.
+   * Trees are saved as they are, and a map or a list outside your classes keeps all its members, nulls included.
+   */
   public Builder mapper(ObjectMapper own) {
-    mapper = Json.exact(own.copy());
+    mapper = new Mapper(own);
     return this;
   }
 

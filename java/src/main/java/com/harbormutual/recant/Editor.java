@@ -27,6 +27,8 @@ public final class Editor extends Handle {
         if (editor.outrun == null || !(e instanceof RecantException lost && lost.code().raced()) || !retry.await(0)) {
           throw e;
         }
+      } catch (Error e) {
+        throw IncompleteException.noteOn(e, editor.applied, editor.unknown);
       }
     }
   }
@@ -49,9 +51,7 @@ public final class Editor extends Handle {
   private String save(Write write) {
     checkMaySave();
     refuseIfMarked();
-    if (client.labels.has("intent") && !(applied.isEmpty() && unknown.isEmpty())) {
-      throw new RecantException(Code.INVALID, "an edit with an intent saves only once; use a transaction");
-    }
+    client.refuseIntentOnSeveral(applied.size() + unknown.size() + 1);
     String key = write.key();
     View.State state = view.state(key);
     boolean puts = "put".equals(write.op());

@@ -139,7 +139,8 @@ public abstract class Handle {
   }
 
   /** Looks records up, as one read of all the pages that it has fetched. */
-  public final Rows<StoredRecord> query(Lookup lookup) {
+  public final Rows<StoredRecord> query(Lookup given) {
+    Lookup lookup = given.spelled(client.mapper);
     Supplier<JsonNode> index = () -> indexes.computeIfAbsent(lookup.fields.get("index").textValue(),
         name -> client.transport.read("/v1/indexes/" + Transport.escape(name), null));
     return new Rows<>(() -> new Listing(lookup.fields.has("as_of")) {

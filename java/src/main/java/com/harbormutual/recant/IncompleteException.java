@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * An edit failed after a save, or a job could not edit all its keys. Do only the rest.
- * The code is {@link Code#PARTLY_APPLIED} if anything was saved.
+ * The code is {@link Code#PARTLY_APPLIED} if anything was saved. An {@link Error} has this among its suppressed exceptions.
  */
 public final class IncompleteException extends RecantException {
   private static final long serialVersionUID = 1;
@@ -18,6 +18,14 @@ public final class IncompleteException extends RecantException {
     super(codeOf(saves, failures, cause), "records saved: " + saves.size() + "; the rest stopped at " + cause, cause);
     this.saves = new LinkedHashMap<>(saves);
     this.failures = new LinkedHashMap<>(failures);
+  }
+
+  /** Adds what was saved to an Error, which must go on as it is. */
+  static Error noteOn(Error error, Map<String, String> saves, Map<String, RuntimeException> failures) {
+    if (!saves.isEmpty() || !failures.isEmpty()) {
+      error.addSuppressed(new IncompleteException(saves, failures, new IllegalStateException(error.toString())));
+    }
+    return error;
   }
 
   private static Code codeOf(Map<String, String> saves, Map<String, RuntimeException> failures, RuntimeException cause) {

@@ -31,12 +31,17 @@ final class Job {
 
   Map<String, String> run(Collection<String> given) {
     List<String> keys = List.copyOf(new LinkedHashSet<>(given));
-    for (int from = 0; from < keys.size(); from += BATCH) {
-      List<String> batch = keys.subList(from, Math.min(from + BATCH, keys.size()));
-      Retry retry = client.transport.retry();
-      do {
-        batch = edit(batch);
-      } while (!batch.isEmpty() && retry.await(0));
+    client.refuseIntentOnSeveral(keys.size());
+    try {
+      for (int from = 0; from < keys.size(); from += BATCH) {
+        List<String> batch = keys.subList(from, Math.min(from + BATCH, keys.size()));
+        Retry retry = client.transport.retry();
+        do {
+          batch = edit(batch);
+        } while (!batch.isEmpty() && retry.await(0));
+      }
+    } catch (Error e) {
+      throw IncompleteException.noteOn(e, saves, failures);
     }
     if (!failures.isEmpty()) {
       throw new IncompleteException(saves, failures, failures.values().iterator().next());

@@ -1,7 +1,6 @@
 package com.harbormutual.recant;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,11 +25,11 @@ public final class Recant {
   private static final Pattern PLAIN_SEGMENT = Pattern.compile("(?!\\.+$)[-\\w.@:{}\\P{ASCII}]+");
 
   final Transport transport;
-  final ObjectMapper mapper;
+  final Mapper mapper;
   /** What each write says of itself. */
   final ObjectNode labels;
 
-  Recant(Transport transport, ObjectMapper mapper, ObjectNode labels) {
+  Recant(Transport transport, Mapper mapper, ObjectNode labels) {
     this.transport = transport;
     this.mapper = mapper;
     this.labels = labels;
@@ -68,7 +67,7 @@ public final class Recant {
 
   /** Returns a view whose writes and transactions record what they meant to do, so that a replay can do it again. */
   public Recant withIntent(String name, Object args) {
-    return with("intent", Json.with(Json.object(), "name", name).set("args", Json.tree(mapper, args)));
+    return with("intent", Json.with(Json.object(), "name", name).set("args", mapper.tree(args)));
   }
 
   /** Returns a view whose writes fail as {@link Code#MARKED} if they would build on a record that a rollback has marked. */
@@ -91,7 +90,7 @@ public final class Recant {
     if (!Arrays.stream(key.split("/", -1)).allMatch(PLAIN_SEGMENT.asMatchPredicate())) {
       return only(Json.object(), key);
     }
-    JsonNode reply = transport.read("/v1/records/" + Transport.escape(key).replace("%2F", "/"), null); // some proxies refuse an encoded slash
+    JsonNode reply = transport.get("/v1/records/" + Transport.escape(key).replace("%2F", "/")); // some proxies refuse an encoded slash
     return new StoredRecord(((ObjectNode) reply).put("key", key), mapper);
   }
 
@@ -141,7 +140,7 @@ public final class Recant {
 
   /** Returns a page of a lookup: the first, for a null cursor. */
   public Snapshot queryPage(Lookup lookup, String cursor) {
-    return Snapshot.of(transport.read("/v1/query", lookup.fields.deepCopy().put("cursor", cursor)), mapper);
+    return Snapshot.of(transport.read("/v1/query", lookup.spelled(mapper).fields.deepCopy().put("cursor", cursor)), mapper);
   }
 
   /** Lists changes, causes before effects. */
@@ -172,7 +171,15 @@ public final class Recant {
     if (writes.size() > MOST_WRITES) {
       throw new RecantException(Code.TOO_LARGE, "a batch has at most " + MOST_WRITES + " writes");
     }
+    refuseIntentOnSeveral(writes.size());
     return send(writes.stream().map(write -> write.item(mapper)).toList());
+  }
+
+  /** A replay would run the intent's whole function once for each save that has it. */
+  void refuseIntentOnSeveral(int saves) {
+    if (saves > 1 && labels.has("intent")) {
+      throw new RecantException(Code.INVALID, "an intent stands for one save or one transaction; use a transaction, or give each save its own intent");
+    }
   }
 
   List<Result> send(List<ObjectNode> items) {
@@ -252,6 +259,6 @@ public final class Recant {
       return transport.read(path, null);
     }
     Handle.refuseInsideRun(transport);
-    return transport.change(method, path, body == null ? null : Json.tree(mapper, body), Map.of("Idempotency-Key", UUID.randomUUID().toString()));
+    return transport.change(method, path, body == null ? null : mapper.tree(body), Map.of("Idempotency-Key", UUID.randomUUID().toString()));
   }
 }

@@ -1,7 +1,6 @@
 package com.harbormutual.recant;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 
@@ -13,7 +12,7 @@ import java.util.List;
  * @param permit comes with the first page of a list of the present, and is otherwise null. See {@link Range#at}
  */
 public record Snapshot(List<StoredRecord> records, String asOf, String cursor, String readSet, String permit) {
-  static Snapshot of(JsonNode reply, ObjectMapper mapper) {
+  static Snapshot of(JsonNode reply, Mapper mapper) {
     return new Snapshot(Json.list(reply.get("records"), row -> new StoredRecord(row, mapper)),
         reply.get("as_of").textValue(), reply.path("cursor").textValue(), reply.path("read_set").textValue(), reply.path("permit").textValue());
   }

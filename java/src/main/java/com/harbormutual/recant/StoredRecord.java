@@ -1,7 +1,6 @@
 package com.harbormutual.recant;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
@@ -9,15 +8,15 @@ import java.util.List;
 /** A key at one moment, with or without a record. */
 public final class StoredRecord {
   private final JsonNode row;
-  private final ObjectMapper mapper;
+  private final Mapper mapper;
 
-  StoredRecord(JsonNode row, ObjectMapper mapper) {
+  StoredRecord(JsonNode row, Mapper mapper) {
     this.row = row;
     this.mapper = mapper;
   }
 
   /** A null value is no record. */
-  static StoredRecord of(String key, String version, JsonNode value, ObjectMapper mapper) {
+  static StoredRecord of(String key, String version, JsonNode value, Mapper mapper) {
     ObjectNode row = Json.object().put("key", key).put("version", version);
     return new StoredRecord(value == null ? row : row.set("value", value), mapper);
   }
@@ -55,7 +54,7 @@ public final class StoredRecord {
   /** Returns the value as a class of yours. Unless your own mapper allows it, a field that the class lacks is {@link Code#INVALID}. */
   public <T> T as(Class<T> type) {
     try {
-      return mapper.treeToValue(value(), type);
+      return mapper.as(value(), type);
     } catch (IOException e) {
       throw new RecantException(Code.INVALID, '"' + key() + "\" is no " + type.getSimpleName() + ": " + e.getMessage(), e);
     }

@@ -85,7 +85,7 @@ public final class Transaction extends Handle {
   public void patch(String key, Object patch) {
     ObjectNode write = Write.patch(key, patch).item(client.mapper);
     JsonNode value = Json.merged(get(key).value(), write.get("patch"));
-    save(key, value, saved.containsKey(key) ? Write.put(key, value).item(client.mapper) : write);
+    save(key, value, saved.containsKey(key) ? Write.put(key, value).item(Mapper.PLAIN) : write);
   }
 
   /** Deletes a record, which it reads if the run has not. */
@@ -178,6 +178,7 @@ public final class Transaction extends Handle {
         request.withArray("checks").addObject().put("key", key).put("version", state.version);
       }
     });
+    writes.values().forEach(view::declareWhole);
     try {
       return client.commit(request, writes.values());
     } catch (RecantException e) {

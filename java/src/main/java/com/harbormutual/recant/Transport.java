@@ -3,11 +3,9 @@ package com.harbormutual.recant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLHandshakeException;
 
 /** Sends requests to one URL after another, with the causal token, until a node has answered. */
 final class Transport {
@@ -34,7 +31,14 @@ final class Transport {
   private static final Set<Integer> REFUSED_FOR_SIZE = Set.of(413, 414, 431);
   private static final String AFTER = "Recant-After";
 
-  private record Reply(JsonNode body, String requestId, int node) {}
+  private record Reply(JsonNode body, String requestId, int node) {
+    JsonNode orThrow() {
+      if (body.has("error")) {
+        throw RecantException.of(body.get("error"), requestId);
+      }
+      return body;
+    }
+  }
 
   final CausalToken after = new CausalToken();
   private final List<String> urls;
@@ -69,6 +73,15 @@ final class Transport {
 
   /** Makes a call that changes nothing: a GET if the body is null. */
   JsonNode read(String path, JsonNode body) {
+    return ask(path, body).orThrow();
+  }
+
+  /** Gets a record. The reply may be the error that there is none, which has a read set. */
+  JsonNode get(String path) {
+    return ask(path, null).body();
+  }
+
+  private Reply ask(String path, JsonNode body) {
     try {
       return send(body == null ? "GET" : "POST", path, body, Map.of(), false);
     } catch (RecantException e) {
@@ -78,14 +91,14 @@ final class Transport {
 
   /** Makes a call that may change something. Its body or its headers must hold an idempotency key. */
   JsonNode change(String method, String path, JsonNode body, Map<String, String> headers) {
-    return send(method, path, body, headers, true);
+    return send(method, path, body, headers, true).orThrow();
   }
 
-  private JsonNode send(String method, String path, JsonNode body, Map<String, String> headers, boolean changes) {
+  private Reply send(String method, String path, JsonNode body, Map<String, String> headers, boolean changes) {
     boolean doubted = false;
     for (Retry retry = retry();;) {
       try {
-        return attempt(method, path, body, headers).body();
+        return attempt(method, path, body, headers);
       } catch (RecantException e) {
         doubted |= changes && e.code() == Code.OUTCOME_UNKNOWN;
         if (!e.code().passes() || !retry.await(e.retryAfterMillis())) {
@@ -153,11 +166,11 @@ final class Transport {
     int node = current.get();
     String sent = after.get();
     try {
-      HttpResponse<byte[]> response = exchange(request(urls.get(node), method, path, body, headers, sent));
+      HttpResponse<byte[]> response = exchange(urls.get(node), method, path, body, headers, sent);
       var reply = new Reply(fromNode(response), response.headers().firstValue("X-Request-Id").orElse(null), node);
       after.note(sent, response.headers().firstValue(AFTER).orElseThrow(), reply.body().path("error"));
-      if (reply.body().has("error") && !reply.body().has("read_set")) { // with that, it is a get's answer that there is no record
-        throw RecantException.of(reply.body().get("error"), reply.requestId());
+      if (!reply.body().has("read_set")) { // with that, an error is a get's answer that there is no record
+        reply.orThrow();
       }
       reply.body().path("gaps").forEach(onGap);
       return reply;
@@ -169,14 +182,13 @@ final class Transport {
     }
   }
 
-  private HttpRequest request(String url, String method, String path, JsonNode body, Map<String, String> headers, String sent) {
+  private HttpResponse<byte[]> exchange(String url, String method, String path, JsonNode body, Map<String, String> headers, String sent) {
     byte[] data = body == null ? new byte[0] : Json.bytes(body);
     int most = "/v1/write".equals(path) ? MOST_BATCH_BYTES : MOST_BODY_BYTES;
     if (path.length() > MOST_PATH_BYTES || data.length > most) {
       throw new RecantException(Code.TOO_LARGE, "this call's path is limited to " + MOST_PATH_BYTES + " bytes, and its body to " + most);
     }
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path))
-        .method(method, body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofByteArray(data))
         .timeout(timeout.plusMillis(body == null ? 0 : Math.max(0, body.path("wait_ms").asLong())))
         .header("Content-Type", "application/json");
     try {
@@ -185,21 +197,7 @@ final class Transport {
       throw new RecantException(Code.UNAUTHENTICATED, "there is no usable token", e instanceof IllegalArgumentException ? null : e);
     }
     headers.forEach(request::header);
-    return (sent.isEmpty() ? request : request.header(AFTER, sent)).build();
-  }
-
-  private HttpResponse<byte[]> exchange(HttpRequest request) {
-    String host = request.uri().getAuthority();
-    try {
-      return http.send(request, info -> new TimedBody(request.timeout().orElseThrow()));
-    } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
-      throw new RecantException(Code.UNAVAILABLE, host + ": " + e, e);
-    } catch (IOException | IllegalArgumentException e) { // the latter for a malformed header in the reply
-      throw new RecantException(Code.OUTCOME_UNKNOWN, host + " gave no reply: " + e, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new RecantException(Code.OUTCOME_UNKNOWN, "the thread was interrupted", e);
-    }
+    return new Sender(data).send(http, sent.isEmpty() ? request : request.header(AFTER, sent), method);
   }
 
   /** Returns the body of a node's reply. A proxy's own says nothing of what the node did. */

@@ -132,6 +132,14 @@ final class View {
         item.withArray("reads").addObject().put("key", key).put("version", NEVER_EXISTED);
       }
     });
+    declareWhole(item);
     return declareLists(item);
+  }
+
+  /** Has a put declare what it replaces, or a node would go by a declared set, which may be of some fields. This client reads only whole records. */
+  void declareWhole(ObjectNode item) {
+    if ("put".equals(item.get("op").textValue()) && item.hasNonNull("if_version") && !readSets.isEmpty()) {
+      item.withArray("reads").addObject().<ObjectNode>set("key", item.get("key")).set("version", item.get("if_version"));
+    }
   }
 }

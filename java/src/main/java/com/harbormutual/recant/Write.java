@@ -1,6 +1,5 @@
 package com.harbormutual.recant;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.Objects;
@@ -63,8 +62,8 @@ public final class Write {
     return fields.get("key").textValue();
   }
 
-  ObjectNode item(ObjectMapper mapper) {
+  ObjectNode item(Mapper mapper) {
     ObjectNode item = fields.deepCopy();
-    return content == null ? item : item.set("put".equals(op()) ? "value" : "patch", Json.tree(mapper, content));
+    return content == null ? item : item.set("put".equals(op()) ? "value" : "patch", mapper.tree(content));
   }
 }

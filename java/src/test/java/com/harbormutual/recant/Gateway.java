@@ -3,6 +3,7 @@ package com.harbormutual.recant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,6 +40,7 @@ final class Gateway implements AutoCloseable {
   Gateway() throws IOException {
     server.createContext("/recant", exchange -> {
       try (exchange) {
+        exchange.setStreams(new ByteArrayInputStream(exchange.getRequestBody().readAllBytes()), null); // half a request meets no fault
         Objects.requireNonNullElse(faults.poll(), (Fault) this::pass).serve(exchange);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +39,67 @@ final class RecordsTest extends OnCluster {
     CLIENT.edit(edit -> edit.put(other, edit.get(key).value()));
     assertEquals(text, CLIENT.get(other).value().toString());
     assertEquals(new BigDecimal("1200.50"), CLIENT.get(other).value().get("a").decimalValue());
+  }
+
+  @Test
+  void anyLegalRecordIsReadAndSavedBack() {
+    Map<String, Integer> places = new TreeMap<>();
+    for (int n = 0; n < 20_000; n++) {
+      places.put("warehouse-a/aisle-%03d/shelf-%03d".formatted(n / 200, n % 200), n);
+    }
+    for (Object value : List.of(places, "😀".repeat(200_000), BigInteger.TEN.pow(5000), Map.of("n".repeat(60_000), 1))) {
+      CLIENT.write(Write.put(key, value).regardless());
+      CLIENT.edit(edit -> edit.put(key, edit.get(key).value()));
+      assertEquals(value, CLIENT.get(key).as(Object.class));
+    }
+  }
+
+  @Test
+  void aCallThrowsForAnAbsentRecord() {
+    fails(Code.NOT_FOUND, () -> CLIENT.call("GET", "/v1/records/" + key, null));
+  }
+
+  @Test
+  void aRecordThatWasReadWholeIsPutBesideAReadOfSomeFields() {
+    CLIENT.write(Write.put(key, Map.of("premium", 1, "tax", 2)));
+    Supplier<String> part = () -> CLIENT.call("GET", "/v1/records/" + key + "?field=premium", null).get("read_set").textValue();
+    CLIENT.edit(edit -> {
+      edit.declare(part.get());
+      edit.put(key, edit.get(key).value());
+    });
+    CLIENT.transact(tx -> {
+      tx.declare(part.get());
+      tx.put(key, tx.get(key).value());
+    });
+    assertEquals(3, history(key).size());
+  }
+
+  @Test
+  void anIntentIsRefusedOnSeveralSaves() {
+    Recant uplift = CLIENT.withIntent("uplift", 5);
+    fails(Code.INVALID, () -> uplift.editEach(List.of(key, other), item -> item.put(1)));
+    fails(Code.INVALID, () -> uplift.write(List.of(Write.put(key, 1), Write.put(other, 1))));
+    assertEquals(Set.of(key), uplift.editEach(List.of(key, key), item -> item.put(1)).keySet());
+    assertFalse(CLIENT.get(other).exists());
+  }
+
+  @Test
+  void editsInTheCommonPoolAreNotInsideEachOther() {
+    var start = new CompletableFuture<Void>();
+    var edits = IntStream.range(0, 200).mapToObj(n -> start.thenRunAsync(() -> CLIENT.edit(edit -> edit.put(prefix + n, n)), ForkJoinPool.commonPool()));
+    CompletableFuture<Void> all = CompletableFuture.allOf(edits.toArray(CompletableFuture[]::new));
+    ForkJoinPool.commonPool().execute(() -> start.complete(null));
+    all.join();
+    assertEquals(200, CLIENT.scan(prefix).stream().count());
+  }
+
+  @Test
+  void anErrorTellsWhatHadBeenSaved() {
+    AssertionError error = assertThrows(AssertionError.class, () -> CLIENT.edit(edit -> {
+      edit.put(key, 1);
+      throw new AssertionError();
+    }));
+    assertEquals(List.of(Set.of(key)), Stream.of(error.getSuppressed()).map(e -> ((IncompleteException) e).saves().keySet()).toList());
   }
 
   @Test

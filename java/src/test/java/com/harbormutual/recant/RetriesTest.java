@@ -56,6 +56,19 @@ final class RetriesTest extends OnCluster {
     fails(Code.FORBIDDEN, () -> client.write(Write.put(other, 1)));
   }
 
+  /** The pom turns the JDK's own retries on. */
+  @Test
+  void aRepeatByTheJdkHidesNoAppliedWrite() {
+    gateway.faults.add(exchange -> {
+      gateway.forward(exchange);
+      gateway.close();
+    });
+    Recant hasty = Recant.builder(gateway.url(), TOKEN).retryFor(Duration.ZERO).build();
+    fails(Code.OUTCOME_UNKNOWN, () -> hasty.write(Write.put(key, 1)));
+    assertTrue(CLIENT.get(key).exists());
+    fails(Code.UNAVAILABLE, () -> hasty.write(Write.put(other, 1)));
+  }
+
   @Test
   void anEditCannotHideADoubtfulSave() {
     gateway.faults.addAll(List.of(dropped, Gateway.refuse(Code.FORBIDDEN)));

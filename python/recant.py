@@ -38,7 +38,7 @@ from typing import Any, TypeVar
 __all__ = ["Changes", "Client", "Editor", "Error", "GapWarning", "PartlyApplied", "RawNumber", "Record", "ReplayReport", "Scan", "Snapshot", "Transaction"]
 
 T = TypeVar("T")
-#: The name of a function, and its arguments, which hold only what came from outside. See Client.replay.
+#: The name of a function, and its arguments, which hold only what came from outside, in the types that a read gives. See Client.replay.
 Intent = tuple[str, Any]
 
 _TRANSIENT = {"overloaded", "unavailable", "outcome_unknown"}
@@ -62,6 +62,8 @@ _PAGE_ROWS, _MOST_PAGE_ROWS = 1000, 10_000
 _FEED_PATH = "/v1/audit/feed"
 _FEED_WAIT_MS, _MOST_FEED_WAIT_MS = 2000, 10_000
 _NAMED_SAVES = 10
+# A replay sends its results once it has this much, so that they fit a request, and the node does not forget its calls.
+_TURN_BYTES, _TURN_S = 4 << 20, 30
 _MOST_OBSERVED = 1024
 _VERSION = re.compile("[0-9a-f]{16}")
 _LAST_CURSOR = re.compile(rb'\],"cursor":"([\w-]+)"}\s*')
@@ -111,14 +113,17 @@ class Error(Exception):
         return made
 
     def _as_reply(self) -> dict:
-        return {"error": {"code": self.code, "message": self.message, "retry_after_ms": round(1000 * self.retry_after_s)}}
+        return {"error": {"code": self.code, "message": self.message, "retry_after_ms": round(1000 * self.retry_after_s),
+                          "version": self.version, "key": self.key, "guard": self.guard, "request_id": self.request_id}}
 
     def _after_doubt(self) -> Error:
         """Return what this refusal means when an earlier attempt may have been applied."""
         # A node looks for a repeat before it compares versions or heeds guards and marks, so only those rule that out.
         if self.code in ("version_mismatch", "guard_violated", "marked", "outcome_unknown"):
             return self
-        return Error("outcome_unknown", f"an attempt may have been applied, and a later one failed with {self}")
+        doubt = Error("outcome_unknown", f"an attempt may have been applied, and a later one failed with {self}")
+        doubt.request_id = self.request_id
+        return doubt
 
 
 class PartlyApplied(Error):
@@ -296,6 +301,36 @@ def _decode(text: bytes) -> Any:
         return json.loads(text, parse_float=_decimal, parse_int=_integer)
 
 
+def _intent(intent: Intent | dict) -> dict:
+    """Return a pair, or the API's own form, as a write has it."""
+    if isinstance(intent, dict):
+        return {name: _replayable(value) if name == "args" else value for name, value in intent.items()}
+    name, args = intent
+    return {"name": name, "args": _replayable(args)}
+
+
+def _replayable(args: Any) -> Any:
+    """Return a copy that a replay will decode as what was given. On any other, the function could compute something else."""
+    if type(args) is dict and all(type(name) is str for name in args):
+        return {name: _replayable(member) for name, member in args.items()}
+    if type(args) is list:
+        return list(map(_replayable, args))
+    if type(args) is Decimal and args.as_tuple().exponent == 0:  # with no exponent it would come back as an int
+        return _WholeDecimal(f"{args}E+0")
+    if type(args) in (str, bool, type(None), _WholeDecimal) or type(args) in (int, Decimal, RawNumber) and type(_decode(_encode(args).encode())) is type(args):
+        return args
+    raise Error("invalid", f"a replay would not get the {type(args).__name__} among the intent's arguments back as it is; "
+                           "give them, and the function, only dict, list, str, int, Decimal, bool and None")
+
+
+class _WholeDecimal(RawNumber):
+    pass
+
+
+def _with_intent(item: dict) -> dict:
+    return item if not isinstance(item, dict) or item.get("intent") is None else {**item, "intent": _intent(item["intent"])}
+
+
 def _fields(options: dict) -> dict:
     """Return keyword arguments as a request's fields, with from_ as from."""
     return {name.rstrip("_"): value for name, value in options.items()}
@@ -370,8 +405,8 @@ def _merged(value: Any, patch: Any) -> Any:
 
 
 def _untidy(key: str) -> bool:
-    """Report whether a proxy may tidy a key's path into another key's."""
-    return not {"", ".", ".."}.isdisjoint(key.split("/"))
+    """Report whether a proxy may tidy a key's path into another key's, or refuse it."""
+    return "\0" in key or not {"", ".", ".."}.isdisjoint(key.split("/"))
 
 
 def _record_path(key: str) -> str:
@@ -645,7 +680,7 @@ class Client:
         _refuse_parts(items)
         # A proxy may repeat a PUT, a DELETE or a request with an Idempotency-Key, so nodes never say that one was not applied.
         keyed = [{**item, "idempotency_key": uuid.uuid4().hex} if isinstance(item, dict) and item.get("idempotency_key") is None else item
-                 for item in items]
+                 for item in map(_with_intent, items)]
         return self._send("POST", "/v1/write", {"writes": keyed}, {}, changes=True)["results"]
 
     def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
@@ -784,7 +819,7 @@ class Client:
 
     def commit(self, writes: Iterable[dict], **options: Any) -> dict:
         """Apply items of POST /v1/write together or not at all. The options and the reply are those of POST /v1/transact."""
-        body = {**options, "writes": list(writes), "idempotency_key": options.get("idempotency_key") or uuid.uuid4().hex}
+        body = {**_with_intent(options), "writes": list(map(_with_intent, writes)), "idempotency_key": options.get("idempotency_key") or uuid.uuid4().hex}
         if body["writes"]:
             self._refuse_inside_run()
         _refuse_parts(body["writes"])
@@ -841,7 +876,20 @@ class Client:
                     settled[outcome["key"], outcome.get("version", "")] = outcome
             if "cursor" not in reply:
                 return _report(run, settled, left_open)
-            body.update(cursor=reply["cursor"], results=[_Rerun(self, call)._result(functions) for call in reply["calls"]])
+            body.update(cursor=reply["cursor"], results=list(self._rerun(reply["calls"], functions)))
+
+    def _rerun(self, calls: list[dict], functions: Mapping[str, Callable[[Transaction, Any], object]]) -> Iterator[dict]:
+        """Yield the results of as many calls as suit one turn. The node asks again for the rest."""
+        room, deadline = _TURN_BYTES, time.monotonic() + _TURN_S
+        for call in calls:
+            result = _Rerun(self, call)._result(functions)
+            try:
+                room -= len(_encode(result).encode())
+            except (TypeError, ValueError, RecursionError) as error:  # in a key or a range that it asked for
+                result = _failure(error)
+            yield result
+            if room < 0 or time.monotonic() > deadline:
+                return
 
     def conflicts(self, rollback: str, *, state: str | None = None, prefix: str | None = None, values: bool = False) -> Iterator[dict]:
         """Iterate over a rollback's conflicts, in key order. Settle one with a write that has resolves and, as if_version, its current_version."""
@@ -1025,8 +1073,8 @@ class Client:
                 raise Error("too_large", f"{self._urls[node].netloc} refused the request: {response.status} {response.reason}")
             raise Error("outcome_unknown", f"{self._urls[node].netloc} gave a reply that is not a node's: {response.status} {text[:200]!r}")
         self._note_token(after, response.headers["Recant-After"], reply.get("error", {}))
-        if "error" in reply:
-            reply["error"]["request_id"] = response.headers["X-Request-Id"]
+        for refused in filter(lambda row: "error" in row, reply.get("results", ()) if path == "/v1/write" and "error" not in reply else [reply]):
+            refused["error"]["request_id"] = response.headers["X-Request-Id"]
         if not response.will_close:
             with self._own.lock:
                 self._own.idle[node].append(connection)
@@ -1214,8 +1262,7 @@ class Editor:
         if if_clean:
             self._labels["if_clean"] = True
         if intent is not None:
-            name, args = intent
-            self._labels["intent"] = {"name": name, "args": copy.deepcopy(args)}  # the function may change its own
+            self._labels["intent"] = _intent(intent)  # a copy, as the function may change its own
         # The time since _began is the run's own work, and no wait for a turn.
         self._turn_s, self._began = turn_s, time.monotonic()
         self._turns: set[str] = set()  # the keys at which it has waited for one
@@ -1670,11 +1717,29 @@ def _copied(value: Any) -> Any:
     return [_copied(item) for item in value] if isinstance(value, (list, tuple)) else value
 
 
+def _failure(error: Exception) -> dict:
+    return {"failure": ascii(error)[:500]}
+
+
+def _picked(value: Any, paths: list[list[str]]) -> dict:
+    """Return those of the fields that a value has, as a node would."""
+    picked = {}
+    for name, member in value.items() if isinstance(value, dict) else ():
+        inner = [path[1:] for path in paths if path[0] == name]
+        if [] in inner:
+            picked[name] = member
+        elif inner and (part := _picked(member, inner)):
+            picked[name] = part
+    return picked
+
+
 class _Rerun(Transaction):
-    """One call of a function in a replay. A read of what the call lacks ends it, and the node calls again with that."""
+    """One call of a function in a replay, which may be an edit's. A read of what the call lacks ends it, and the node calls again with that."""
 
     def __init__(self, client: Client, call: dict):
         self._reader, self._call = Editor(client, None, None, 0), call
+        self._parts: set[str] = set()  # the keys that it has been shown in part, and whole
+        self._wholes: set[str] = set()
         self._given = {row["key"]: row for row in call["records"]}
         self._rows: dict[str, dict] = {}  # those that it has read or saved
         self._saves: list[dict] = []
@@ -1688,45 +1753,62 @@ class _Rerun(Transaction):
         try:
             self._reader._call(lambda tx: functions[intent["name"]](tx, intent.get("args")), self)
         except Exception as error:
-            return self._stop or {"failure": ascii(error)[:500]}
+            return self._stop or _failure(error)
         return self._stop or {"saves": self._saves}
 
     def _end(self, **result: Any) -> Error:
         self._stop = self._stop or result
         return Error("invalid", result.get("failure", "the replay has yet to fetch this, and will run the function again"))
 
-    def _record(self, key: str) -> Record:
-        row = self._rows[key]
-        return Record(key, None, None, _copied(row.get("value")), "value" in row)
+    def _record(self, key: str, fields: list[str] | None, values: bool = True) -> Record:
+        row, paths = self._rows[key], list(map(_path, fields or ()))
+        if "value" not in row:
+            return _absent(key)
+        if values and (not paths or [] in paths):
+            self._wholes.add(key)
+            return Record(key, None, None, _copied(row["value"]), True)
+        if values:
+            self._parts.add(key)
+        return Record._of({"key": key, "partial": True, "value": _copied(_picked(row["value"], paths)) if values else None}, values)
 
-    def read(self, keys: Iterable[str]) -> list[Record]:
+    def _refuse_past(self, as_of: str | None) -> None:
+        if as_of:
+            raise self._end(failure="a replay cannot read as of a moment")
+
+    def read(self, keys: Iterable[str], *, as_of: str | None = None, permit: str | None = None, fields: Iterable[str] | None = None,
+             values: bool = True) -> list[Record]:
         self._reader._refuse_if_ended()
-        keys = _listed(keys)
+        self._refuse_past(as_of)
+        keys, fields = _listed(keys), _names(fields)
+        if not all(isinstance(key, str) and key for key in keys):
+            raise Error("invalid", "a key is a string that is not empty")
         if lacking := [key for key in keys if key not in self._rows and key not in self._given]:
             raise self._end(needs_keys=lacking)
         self._rows.update((key, self._given[key]) for key in keys if key not in self._rows)
-        return [self._record(key) for key in keys]
+        return [self._record(key, fields, values) for key in keys]
 
-    def get(self, key: str) -> Record:
-        [record] = self.read([key])
+    def get(self, key: str, *, as_of: str | None = None, fields: Iterable[str] | None = None) -> Record:
+        [record] = self.read([key], as_of=as_of, fields=fields)
         if not record.exists:
             raise Error("not_found", f"there is no record {key!r}")
         return record
 
     def peek(self, key: str, *, as_of: str | None = None) -> Record:
-        if as_of:
-            raise self._end(failure="a replay cannot read as of a moment")
-        return self.get(key)
+        return self.get(key, as_of=as_of)
 
-    def scan(self, prefix: str, *, after: str | None = None, through: str | None = None) -> Iterator[Record]:
-        return self._list({name: text for name, text in (("prefix", prefix), ("after", after), ("through", through)) if text})
+    def scan(self, prefix: str = "", *, after: str | None = None, through: str | None = None, as_of: str | None = None,
+             permit: str | None = None, fields: Iterable[str] | None = None) -> Iterator[Record]:
+        self._refuse_past(as_of)
+        return self._list({name: text for name, text in (("prefix", prefix), ("after", after), ("through", through)) if text}, _names(fields))
 
-    def query(self, index: str, **values: Any) -> Iterator[Record]:
+    def query(self, index: str, *, as_of: str | None = None, permit: str | None = None, fields: Iterable[str] | None = None,
+              **values: Any) -> Iterator[Record]:
+        self._refuse_past(as_of)
         if unknown := values.keys() - {"equals", "from_", "to"}:
             raise TypeError(f"a transaction's query takes no {min(unknown)}")
-        return self._list({"index": index, **{name.rstrip("_"): value for name, value in values.items()}})
+        return self._list({"index": index, **{name.rstrip("_"): value for name, value in values.items()}}, _names(fields))
 
-    def _list(self, asked: dict) -> Iterator[Record]:
+    def _list(self, asked: dict, fields: list[str] | None) -> Iterator[Record]:
         name = _encode(asked)
         found = next((rows for rows in self._call.get("lists", ()) if rows["range"]["name"] == name), None)
         if found is None:
@@ -1738,18 +1820,25 @@ class _Rerun(Transaction):
             if "index" in asked and any(save["key"] == row["key"] for save in self._saves):
                 raise self._end(failure=f"a replay cannot show a query the function's own save of {row['key']!r}")
             if "value" in self._rows.setdefault(row["key"], row):
-                yield self._record(row["key"])
+                yield self._record(row["key"], fields)
 
     def declare(self, *read_sets: str) -> None:
         pass
 
     def put(self, key: str, value: Any) -> None:
         self._reader._check_may_save()
+        if not isinstance(key, str) or not key:
+            raise Error("invalid", "a key is a string that is not empty")
+        if key in self._parts and key not in self._wholes:
+            raise _only_part(key)
+        _refuse_parts([{"key": key, "value": value}])
+        _encode(value).encode()  # so that only this call fails
         value = _copied(value)
         self._saves.append({"key": key, "value": value, "creates": key not in self._rows})
         self._rows[key] = {"value": value}
 
     def patch(self, key: str, patch: Any) -> None:
+        _encode(patch).encode()
         self._rows[key] = {"value": _merged(self.get(key).value, _copied(patch))}
         self._saves.append({"key": key, "patch": _copied(patch)})
 

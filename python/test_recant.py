@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import enum
 import http.server
 import itertools
 import json
@@ -277,6 +278,60 @@ class Calm(WithClient):
                          [{"owed": Decimal("0.3"), "name": "Ann"}, ["hello", "again/policy/a", "again/policy/b"], None])
         self.assertEqual(list(self.client.conflicts(rollback, state="open")), [])
         self.client.delete_index("again")
+
+    def replayed(self, name: str, functions: dict[str, Callable[..., object]], args: object = None) -> recant.ReplayReport:
+        """Run each function as an edit on a premium of 100 that a job has made 1000, undo the job, and replay."""
+        version = self.client.put(f"{name}/policy", {"premium": 100, "address": {"city": "Hull", "street": "High"}})
+        self.client.patch(f"{name}/policy", {"premium": 1000}, if_version=version, run=name)
+        for intent, function in functions.items():
+            self.client.edit(lambda edit: function(edit, args), intent=(intent, args))
+        path = "/v1/rollbacks/" + (rollback := self.client.call("POST", "/v1/rollbacks", {"select": {"run": name}})["id"])
+        while self.client.call("GET", path)["state"] != "complete":
+            time.sleep(0.02)
+        return self.client.replay(rollback, functions)
+
+    def test_a_replay_gets_the_arguments_that_were_given(self) -> None:
+        for args in 1.15, [(1, 2)], {"day": enum.IntEnum("Day", "MON").MON}, {1: 2}, 10**5000:
+            self.assert_fails("invalid", self.client.edit, lambda edit: edit.put("args/refused", 1), intent=("f", args))
+            self.assert_fails("invalid", self.client.put, "args/refused", 1, intent=("f", args))
+        given = {"n": [5, Decimal(5), Decimal("1.150"), Decimal("1E+2"), Decimal("-0"), "5", True, None]}
+        self.replayed("args", {"f": lambda edit, args: edit.put("args/seen", [edit.get("args/policy").value["premium"], repr(args)])}, given)
+        self.assertEqual(self.client.get("args/seen").value, [100, repr(given)])
+
+    def test_every_write_takes_an_intent_as_a_pair(self) -> None:
+        self.client.put("pair/1", 1, intent=("pay", [1]))
+        self.client.commit([{"op": "put", "key": "pair/2", "value": 1}], intent=("pay", [1]))
+        self.assertEqual([change["intent"] for change in self.client.audit(prefix="pair/")], 2 * [{"name": "pay", "args": [1]}])
+
+    def test_a_replay_reads_named_fields(self) -> None:
+        fields = ["premium", "address.city", "address.none", "premium.none"]
+        report = self.replayed("named", {
+            "get": lambda edit, _: edit.put("of-named/get", edit.get("named/policy", fields=fields).value),
+            "read": lambda edit, _: edit.put("of-named/read", edit.read(["named/policy"], fields=fields)[0].value),
+            "scan": lambda edit, _: edit.put("of-named/scan", next(edit.scan("named/", fields=fields)).value)})
+        self.assertEqual(report.left_open, [])
+        self.assertEqual([record.value for record in self.client.scan("of-named/")], 3 * [{"premium": 100, "address": {"city": "Hull"}}])
+
+    def test_a_bad_save_in_a_replay_fails_only_its_own_work(self) -> None:
+        def saving(key: str, good_key: str, good: object) -> Callable[[recant.Editor, None], object]:
+            return lambda edit, _: edit.put(good_key, good) if edit.get("bad-save/policy").value["premium"] == 100 else edit.put(key, 0)
+
+        bad = {"set": {1}, "nan": float("nan"), "names": {1: 2}, "half": "\ud800"}
+        functions = {name: saving("bad-save/" + name, "bad-save/" + name, value) for name, value in {**bad, "good": 1}.items()}
+        report = self.replayed("bad-save", {**functions, "no-key": saving("bad-save/no-key", "", 1)})
+        self.assertEqual({row["key"]: row["left_open"] for row in report.left_open}, {"bad-save/" + name: "failed" for name in [*bad, "no-key"]})
+        self.assertEqual(self.client.get("bad-save/good").value, 1)
+
+    def test_a_replay_runs_no_more_calls_than_fit_a_turn(self) -> None:
+        ran = []
+        calls = 100 * [{"intent": {"name": "large"}, "records": []}]
+        results = list(self.client._rerun(calls, {"large": lambda tx, _: ran.append(tx.put("k", "x" * 1_000_000))}))
+        self.assertEqual((len(results), len(ran)), (5, 5))
+
+    def test_a_refused_write_names_its_request(self) -> None:
+        with self.assertRaises(recant.Error) as refused:
+            self.client.delete("never/there", overwrite=True)
+        self.assertTrue(refused.exception.request_id)
 
     def test_a_guard_refuses_by_name(self) -> None:
         self.client.put("guarded/1", {"cents": -1})

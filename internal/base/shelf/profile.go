@@ -6,13 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"gopkg.in/ini.v1"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -27,21 +26,27 @@ type profile struct {
 
 // fetch has keys that are written in the file expire at once, so that it is read for each request.
 func (p profile) fetch(*credentials.CredContext) (credentials.Value, error) {
-	// No name has that delimiter. With the usual one, the profile "a.b" would inherit the keys of "a".
-	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true, ChildSectionDelimiter: "\n"}, p.file)
-	if err != nil {
-		return credentials.Value{}, recantpb.Invalidf("%s cannot be read as a file of profiles: %s", p.file, withoutLine(err))
+	text, err := os.ReadFile(p.file)
+	var profiles map[string]map[string]string
+	if err == nil {
+		profiles, err = parseProfiles(string(text))
 	}
-	section, err := file.GetSection(p.name)
 	if err != nil {
-		section = file.Section("profile " + p.name)
+		return credentials.Value{}, recantpb.Invalidf("%s cannot be read as a file of profiles: %v", p.file, err)
 	}
-	setting := func(name string) string { return strings.Trim(section.Key(name).String(), `"'`) }
+	section := profiles[p.name]
+	if section == nil {
+		section = profiles["profile "+p.name]
+	}
+	setting := func(name string) string { return unquoted(section[name]) }
 	keys := credentials.Value{
 		AccessKeyID: setting("aws_access_key_id"), SecretAccessKey: setting("aws_secret_access_key"), SessionToken: setting("aws_session_token"),
 		Expiration: time.Now(),
 	}
-	switch line := section.Key("credential_process").String(); {
+	switch line := section["credential_process"]; {
+	case setting("role_arn") != "":
+		return credentials.Value{}, recantpb.Invalidf("the profile %q in %s names a role, which Recant does not assume, and so has no keys; "+
+			"use another with \"credential_process = aws configure export-credentials --profile %[1]s\"", p.name, p.file)
 	case keys.AccessKeyID != "" && keys.SecretAccessKey != "":
 		return keys, nil
 	case setting("sso_role_name") != "":
@@ -51,14 +56,6 @@ func (p profile) fetch(*credentials.CredContext) (credentials.Value, error) {
 		return p.run(line)
 	}
 	return keys, recantpb.Invalidf("the profile %q in %s has no keys; give it aws_access_key_id and aws_secret_access_key, or a credential_process that prints them", p.name, p.file)
-}
-
-// withoutLine drops the line that the parser quotes, which may be a secret.
-func withoutLine(err error) string {
-	if ini.IsErrDelimiterNotFound(err) {
-		return `a line has no "="`
-	}
-	return err.Error()
 }
 
 // run gives the line to the shell, as AWS's own library does.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 )
@@ -34,6 +35,38 @@ region = eu-west-1
 		keys, err := profile{file, name, time.Minute}.fetch(nil)
 		if keys.AccessKeyID != want || keys.SessionToken != "" || (err != nil) != (want == "") {
 			t.Errorf("%s has the key %q and the token %q (%v)", name, keys.AccessKeyID, keys.SessionToken, err)
+		}
+	}
+}
+
+func TestKeysAreReadAsTheyAreWritten(t *testing.T) {
+	const other = "[production]\naws_access_key_id = PRODUCTION\naws_secret_access_key = theirs\n"
+	for lines, want := range map[string]string{
+		"aws_secret_access_key = s\nca_bundle = C:\\certs\\": "s",
+		`aws_secret_access_key = s\`:                         `s\`,
+		`aws_secret_access_key = s'`:                         `s'`,
+		"aws_secret_access_key = `s":                         "`s",
+		`aws_secret_access_key = "s"`:                        "s",
+		"aws_secret_access_key = s#1\t# ours":                "s#1",
+		"AWS_SECRET_ACCESS_KEY: %(region)s\r\nregion = x\r":  "%(region)s",
+
+		"aws_secret_access_key = s\ns3 =\n  aws_secret_access_key = nested": "s",
+	} {
+		keys, err := profile{profilesFile(t, "\ufeff[default] ; ours\naws_access_key_id = OURS\n"+lines+"\n"+other), "default", time.Minute}.fetch(nil)
+		if keys.AccessKeyID != "OURS" || keys.SecretAccessKey != want || err != nil {
+			t.Errorf("%q gives the key %q and the secret %q (%v)", lines, keys.AccessKeyID, keys.SecretAccessKey, err)
+		}
+	}
+}
+
+func TestAMistypedFileIsRefusedAndNotQuoted(t *testing.T) {
+	for _, lines := range []string{
+		`"aws_secret_access_key = SECRET`, "aws_secret_access_key\n = SECRET", "region = x\n = SECRET", "aws_secret_access_key SECRET",
+		"[production SECRET\naws_secret_access_key = s", "aws_secret_access_key = SECRET\nrole_arn = arn:aws:iam::1:role/backups",
+	} {
+		_, err := profile{profilesFile(t, "[default]\naws_access_key_id = OURS\n"+lines), "default", time.Minute}.fetch(nil)
+		if err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("%q gives %v", lines, err)
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package console_test
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
@@ -20,6 +23,69 @@ func TestAPlanMarksItsDamage(t *testing.T) {
 	b.open("record?key=policy/1")
 	b.see("This value may be wrong", "has marked it")
 	b.inspect("marked-record")
+}
+
+func TestEnterTriesAGuardAndNeverSetsIt(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	call[object](s, "PUT", "/v1/records/policy/1", object{"value": 1})
+	s.signIn(b, "ann", "auditor", "operator")
+	b.open("guards")
+	b.press("Add a guard…")
+	b.typeInto("name", "never")
+	b.typeInto("rule", "false")
+	b.typeInto("prefix", "polcy/"+kb.Enter)
+	b.press("from")
+	b.see("No change was tried")
+	b.typeInto("prefix", "policy/")
+	b.lacks("No change was tried")
+	b.press("from")
+	b.see("1 of 1 change would have breached it")
+	if guards := call[struct{ Guards []object }](s, "GET", "/v1/guards", nil).Guards; len(guards) > 0 {
+		t.Errorf("the guards are %v", guards)
+	}
+	b.typeInto("name", "a/b")
+	b.press("Set the guard")
+	b.see("has no slash")
+}
+
+func TestAGuardThatAnotherOperatorHasChangedIsLeftAlone(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	set := func(rule string) { call[object](s, "PUT", "/v1/guards/g", object{"prefix": "policy/", "rule": rule}) }
+	s.signIn(b, "ann", "auditor", "operator")
+	b.open("guards")
+	b.press("Add a guard…")
+	b.typeInto("name", "g")
+	b.typeInto("prefix", "mine/")
+	b.typeInto("rule", "true")
+	set("after != 0")
+	b.press("Set the guard")
+	b.see("there is a guard g")
+	for i, dialog := range [][2]string{{"Change…", "Set the guard"}, {"Remove…", "Remove the guard"}} {
+		b.press("Cancel")
+		b.see(fmt.Sprint("after != ", i))
+		b.press(dialog[0])
+		set(fmt.Sprint("after != ", i+1))
+		b.press(dialog[1])
+		b.see("somebody has changed the guard g")
+	}
+	b.press("Cancel")
+	b.press("Change…")
+	call[object](s, "DELETE", "/v1/guards/g", nil)
+	b.press("Set the guard")
+	b.see("somebody has removed the guard g")
+}
+
+func TestAnIntentsArgumentsAreShownAsTheyAre(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	call[object](s, "PUT", "/v1/records/claim/1", object{"value": 1, "intent": object{"name": "file", "args": object{"scans": []string{"front.png"}}}})
+	s.signIn(b, "ann", "auditor")
+	b.open("audit?prefix=claim/")
+	b.see("claim/1")
+	eval[bool](b, "document.querySelector('button[data-row]').click(), true")
+	b.see("Intent", `file {"scans":["front.png"]}`)
 }
 
 func TestAGuardIsTriedAddedBreachedAndRemoved(t *testing.T) {

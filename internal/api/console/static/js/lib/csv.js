@@ -1,10 +1,10 @@
 // Changes as CSV that a spreadsheet opens as text, and whose keys read back exactly.
 // Cells follow the rule of internal/tools/intake, and a test holds both to the same examples.
 
-import { clip, commitTime, fieldLabel, nanosOf, rfc3339 } from './format.js';
+import { clip, commitTime, nanosOf, rfc3339 } from './format.js';
 
 const differences = ({ fields = [], fields_omitted: omitted }) =>
-  fields.map(({ path, before, after }) => `${fieldLabel(path)}: ${before?.text ?? '(none)'} → ${after?.text ?? '(none)'}`)
+  fields.map(({ path, before, after }) => `${path === '.' ? '' : `${path}: `}${before?.text ?? '(none)'} → ${after?.text ?? '(none)'}`)
     .concat(omitted ? `and ${omitted} more` : []).join(', ');
 
 const scanText = ({ prefix = '', after = '', through = '', field, from = '', to = '', equals = `${from}..${to}`, as_of: asOf }) =>

@@ -1,8 +1,8 @@
 // Reads JSON without changing it. JSON.parse rounds numbers and moves names such as "2" to the
 // front of an object, so a record's value stays as the text that the node sent.
 
-/** The members of a reply that hold a record's value, a part of one, or a signed document. */
-const DOCUMENTS = new Set(['value', 'before', 'after', 'bad', 'current', 'merged', 'manifest']);
+/** The members of a reply that hold a record's value, a part of one, an intent's arguments, or a signed document. */
+const DOCUMENTS = new Set(['value', 'before', 'after', 'bad', 'current', 'merged', 'args', 'manifest']);
 
 /** Doc is valid, compact JSON text. An absent value is undefined, never a Doc. */
 export class Doc {

@@ -3,6 +3,7 @@
 import * as api from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { count, instant, plural } from '../lib/format.js';
+import { stringify } from '../lib/json.js';
 import { href } from '../lib/route.js';
 import { dialog } from '../ui/dialog.js';
 import { live, load } from '../ui/load.js';
@@ -29,7 +30,8 @@ const author = ({ actor, run }) => h('a', { href: href('audit', { actor, run }) 
 
 function trialOf({ total, breaches, runs, runs_omitted: omitted }) {
   return [
-    notice(breaches > 0 ? 'warn' : 'good', `${count(breaches)} of ${plural(total, 'change')} would have breached it`),
+    total > 0 ? notice(breaches > 0 ? 'warn' : 'good', `${count(breaches)} of ${plural(total, 'change')} would have breached it`)
+      : notice('warn', 'No change was tried', h('p', 'None in that time has this prefix and these actors.')),
     runs.length > 0 && table([
       { title: 'Actor and run', cell: ({ actor, run }) => [h('bdi', actor), run && [', run ', h('bdi', run)]] },
       { title: 'Changes', cell: (run) => count(run.changes), style: 'number' },
@@ -41,7 +43,30 @@ function trialOf({ total, breaches, runs, runs_omitted: omitted }) {
   ];
 }
 
-function edit(old, listed, done) {
+const refusal = (message) => Object.assign(new Error(message), { code: 'invalid' });
+
+const definition = (guard) => guard && stringify({ ...guard, breaches: undefined });
+
+/** Returns a send that first makes sure that the guard is still as it was shown, or still absent. */
+function ifUnchanged(name, shown) {
+  let inDoubt = false; // the change may then be this dialog's own
+  return async (send, method, body) => {
+    const now = (await api.get('/v1/guards')).guards.find((guard) => guard.name === name);
+    if (!inDoubt && definition(now) !== definition(shown)) {
+      if (!shown) throw refusal(`there is a guard ${name}; change that one, or choose another name`);
+      throw refusal(`somebody has ${now ? 'changed' : 'removed'} the guard ${name} since it was shown here; close this, and look at it again`);
+    }
+    try {
+      await send(method, api.path`/v1/guards/${name}`, body);
+    } catch (error) {
+      ({ inDoubt } = error);
+      throw error;
+    }
+  };
+}
+
+function edit(old, done) {
+  const saves = new Map();
   const trial = h('div.region');
   const tryIt = () => {
     const fields = Object.fromEntries(new FormData(box.querySelector('form')));
@@ -62,11 +87,19 @@ function edit(old, listed, done) {
       field('Try it on history from (UTC)', 'from', new Date(Date.now() - 86_400_000).toISOString().slice(0, 10)), actions(button('Try it', tryIt)), trial,
     ],
     act: async ({ name = old.name, reason, ...fields }, send) => {
-      if (!old.name && listed.some((guard) => guard.name === name)) throw Object.assign(new Error(`there is a guard ${name}; change that one, or choose another name`), { code: 'invalid' });
-      await send('PUT', api.path`/v1/guards/${name}`, { ...guardOf(fields), reason: reason || undefined });
+      if (/[/]|^\.\.?$/.test(name)) throw refusal("a guard's name has no slash, and is more than dots");
+      if (!saves.has(name)) saves.set(name, ifUnchanged(name, old.name && old));
+      await saves.get(name)(send, 'PUT', { ...guardOf(fields), reason: reason || undefined });
       await done();
     },
   });
+  // A guard can suspend writers at once, so only its button sets it.
+  box.addEventListener('keydown', (event) => {
+    if (event.key !== 'Enter' || !event.target.matches('input, select')) return;
+    event.preventDefault();
+    if (event.target.name === 'from') tryIt();
+  });
+  box.addEventListener('input', ({ target }) => ['name', 'reason', 'mode'].includes(target.name) || fill(trial));
 }
 
 const demands = ({ rule, actors, max_changes_per_run: run, max_changes_per_hour: hour }) => [
@@ -79,15 +112,13 @@ const demands = ({ rule, actors, max_changes_per_run: run, max_changes_per_hour:
 const lastBreach = (last) => last && [h('div', author(last), ' at ', recordLink(last.key)), h('div.muted', `${last.at.slice(0, 19).replace('T', ' ')} UTC: ${last.why}`)];
 
 export function guardsPage() {
-  let listed = [];
   const suspended = suspensionTable();
   const refresh = () => region.update();
-  const remove = ({ name }) => dialog({
-    title: `Remove the guard ${name}?`, verb: 'Remove the guard', body: [h('p', 'Actors that it has suspended stay suspended.'), field('Reason', 'reason')],
-    act: ({ reason }, send) => send('DELETE', api.path`/v1/guards/${name}`, { reason: reason || undefined }).then(refresh),
+  const remove = (guard, save = ifUnchanged(guard.name, guard)) => dialog({
+    title: `Remove the guard ${guard.name}?`, verb: 'Remove the guard', body: [h('p', 'Actors that it has suspended stay suspended.'), field('Reason', 'reason')],
+    act: ({ reason }, send) => save(send, 'DELETE', { reason: reason || undefined }).then(refresh),
   });
   const draw = ({ guards }) => {
-    listed = guards;
     suspended?.refresh();
     return h('section.card', guards.length === 0 ? empty('No guards yet', 'A guard stops a bad job at its first wrong change. You can try one on past history first.') : table([
       { title: 'Guard', cell: ({ name }) => name, style: 'name' },
@@ -98,10 +129,10 @@ export function guardsPage() {
       { title: 'Last breach', cell: ({ breaches }) => lastBreach(breaches?.last) },
       {
         title: '', style: 'number',
-        cell: (guard) => actions(button('Change…', () => edit(guard, listed, refresh), { role: 'operator' }), button('Remove…', () => remove(guard), { role: 'operator' })),
+        cell: (guard) => actions(button('Change…', () => edit(guard, refresh), { role: 'operator' }), button('Remove…', () => remove(guard), { role: 'operator' })),
       },
     ], guards));
   };
   const region = live((options) => api.get('/v1/guards', {}, options), draw, () => 2000);
-  return [heading('Guards', { controls: button('Add a guard…', () => edit({}, listed, refresh), { style: 'primary', role: 'operator' }) }), region, suspended];
+  return [heading('Guards', { controls: button('Add a guard…', () => edit({}, refresh), { style: 'primary', role: 'operator' }) }), region, suspended];
 }

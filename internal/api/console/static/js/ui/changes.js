@@ -74,6 +74,7 @@ function showChange(change) {
         ['Actor', actor(change)], ['Operation', badge(change.op)], ['Run', runLink(change.run)], ['Reason', change.reason],
         ['Rollback', change.rollback && rollbackLink(change.rollback)], ['Also read', builtOn(change)],
         ['Transaction', transactionLink(change.txn)],
+        ['Intent', change.intent && [h('bdi', change.intent.name), change.intent.args && [' ', h('code', change.intent.args.text)]]],
         ['Restores', change.restores && versionLink({ key: change.key, version: change.restores })],
       ]),
       sideBySide([{ title: 'Before', doc: change.before }, { title: 'After', doc: change.value, tone: 'busy' }]),

@@ -4,37 +4,51 @@ import (
 	"context"
 	"time"
 
-	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 )
 
-// odometerFile has a reading of the cluster's running time. One that is old or missing only undercounts.
-const odometerFile, saveOdometerEvery = "odometer", time.Minute
+const (
+	// odometerFile has a reading of the cluster's running time. One that is old or missing only undercounts.
+	odometerFile = "odometer"
+	// odometerZeroFile has the agreed time at which the odometer would have read zero, had the cluster never been off.
+	odometerZeroFile  = "odometer-zero"
+	saveOdometerEvery = time.Minute
+	// longestSpellOff bounds how much life tokens lose if the nodes start with their clocks far ahead.
+	longestSpellOff = 7 * 24 * time.Hour
+)
 
-func (n *node) odometerCopy() summedFile {
-	return summedFile{folderFile{n.FS, n.FS.PathJoin(n.Dir, odometerFile)}}
+func (n *node) odometerCopy(name string) summedFile {
+	return summedFile{folderFile{n.FS, n.FS.PathJoin(n.Dir, name)}}
 }
 
-// startOdometer goes on from the saved reading, and reports whether the cluster's format has an odometer.
-func (n *node) startOdometer() bool {
-	if !n.view.Layout().Has(format.Odometer) {
-		return false
-	}
-	text, _ := n.odometerCopy().Read()
+// startOdometer goes on from the saved reading, and returns that.
+func (n *node) startOdometer() time.Duration {
+	text, _ := n.odometerCopy(odometerFile).Read()
 	saved, _ := time.ParseDuration(string(text))
 	n.host.Peers.Odometer.Raise(max(saved, time.Nanosecond))
-	return true
+	return saved
 }
 
-// keepOdometer saves the reading now and then, and as the node stops.
+// keepOdometer adds the spell for which the node was off, once the time is known, so that a token which expired meanwhile stays so.
+// It saves the reading then, now and then, and as the node stops.
 func (n *node) keepOdometer(ctx context.Context) {
-	for !n.startOdometer() {
-		if !wait.Sleep(ctx, time.Second) {
+	saved, odometer, zeroCopy := n.startOdometer(), &n.host.Peers.Odometer, n.odometerCopy(odometerZeroFile)
+	for n.tokens.KnowsTime() != nil {
+		if !wait.Sleep(ctx, 20*time.Millisecond) {
 			return
 		}
 	}
-	for running := true; running; {
-		running = wait.Sleep(ctx, saveOdometerEvery)
-		_ = n.odometerCopy().Replace([]byte(n.host.Peers.Odometer.Read().String())) // a disk that fails is reported by the log
+	text, _ := zeroCopy.Read()
+	if zero, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
+		odometer.Raise(min(n.tokens.Now().Sub(zero), saved+longestSpellOff))
+	}
+	save := func() { // a disk that fails is reported by the log
+		reading, now := odometer.Read(), n.tokens.Now()
+		_ = n.odometerCopy(odometerFile).Replace([]byte(reading.String()))
+		_ = zeroCopy.Replace([]byte(now.Add(-reading).UTC().Format(time.RFC3339Nano)))
+	}
+	defer save()
+	for save(); wait.Sleep(ctx, saveOdometerEvery); {
+		save()
 	}
 }

@@ -39,7 +39,7 @@ Each refusal said only that the token had expired, at a time still to come. It n
 | Counting only while most nodes are heard, so that no reading leaps | A node that stayed up is the only witness when the others come back with wrong clocks |
 | A list of steps on each node | A new node, or one that was down, would know none |
 
-**What no rule can do** is the case above, where the time passed while every node was off. The odometer misses that, and up to a minute when all crash together. Such a token is accepted, as in world A.
+**What no rule can do** is the case above, where the time passed while every node was off. The odometer missed that, so such a token was accepted, as in world A. It is [now refused](token-expired-while-off-works-again.md), as in world B.
 The first token, and those from before format 5, have no reading.
 
 Tests: `auth.TestAnExpiredTokenStaysSoWhenTheTimeIsSetBack`, `auth.TestAProvidersTokenExpiresByItsOwnClockToo`, `auth.TestATokenThatEndsBeforeItsDateIsToldByWhichClock`, and `TestAnExpiredTokenStaysSoThroughASetbackAndARestart` in internal/verify/sim.

@@ -1,7 +1,8 @@
 # A good token is refused before its time
 
 - **Found by:** A model tester, on real nodes.
-- **How it shows:** One node runs while the others are off. They start without it, and issue a token. When it returns, the token ends early by as long as that node ran alone. And if a provider's key server gives a `Date` past its tokens' expiry, its users cannot sign in. The error names the clock.
-- **Cause:** A token also ends by the cluster's running time, or the provider's clock, so that [setting the time back revives none](setback-lengthens-tokens.md#an-expired-token-worked-again).
-- **Why it is open:** The nodes see the same after a real setback, and that page has the other rules that were weighed. An early end lets nobody in. Issue the token again, or mend the key server's clock.
-- **Test:** `TestANodeThatRanAloneEndsNoTokenEarly` in internal/verify/sim is expected to fail. `auth.TestAProvidersTokenExpiresByItsOwnClockToo` shows the second case.
+- **How it shows:** Most nodes start with their clocks ahead, and those are then mended. Tokens end early by as much as the clocks were ahead, or a week at most. And if a provider's key server gives a `Date` past its tokens' expiry, its users cannot sign in. The error names the clock.
+- **Cause:** A token also ends by the cluster's running time, or the provider's clock, so that [setting the time back revives none](setback-lengthens-tokens.md#an-expired-token-worked-again). The running time [takes in a spell off](token-expired-while-off-works-again.md), which only the clocks can tell.
+- **Why it is open:** The nodes see the same after a real setback, and those pages have the other rules that were weighed. An early end lets nobody in. Issue the token again, or mend the key server's clock.
+- **Fixed:** A node that had run while the others were off used to end tokens early at its return. `TestANodeThatRanAloneEndsNoTokenEarly` in internal/verify/sim.
+- **Test:** `TestAStartWithTheClocksAheadEndsNoTokenEarly` there is expected to fail. `auth.TestAProvidersTokenExpiresByItsOwnClockToo` shows the second case.

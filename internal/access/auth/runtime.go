@@ -25,7 +25,7 @@ func (s *Signer) checkExpiry(claims *Claims, now time.Time) error {
 	switch {
 	case !now.Before(claims.Expires):
 	case s.HasRunOut(claims.untilRun):
-		why = ", by the cluster's running time: its clocks were set back, or a node has returned that ran while the others were off; get a new one"
+		why = ", by the cluster's running time: its clocks were set back, or were ahead as its nodes started; get a new one"
 	case claims.providerKeys != nil && claims.providerKeys.hasExpired(claims.Expires):
 		why = ", by the Date that the identity provider sends with its keys; if new tokens fail too, check that server's clock and the cluster's"
 	default:

@@ -86,6 +86,4 @@ const (
 	// TracedTokensOnly ends the tokens of release 0.1.0 that pass for the cluster's first. It is always the newest format,
 	// since a cluster that has taken --upgrade can still have such tokens.
 	TracedTokensOnly = Feature(Newest)
-	// Odometer is the cluster's running time, which heartbeats and tokens carry.
-	Odometer Feature = 5
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Odometer counts how long a cluster has run, by monotonic clocks. So no setting of the time moves it, and it misses only
-// the spells in which every node was off. Nodes share it by taking the highest reading. The zero value stands at zero until it is raised.
+// Odometer counts how long a cluster has run, by monotonic clocks. So no setting of the time moves it. The spells in which
+// every node was off are for its owner to add. Nodes share it by taking the highest reading. The zero value stands at zero until it is raised.
 type Odometer struct {
 	// began is when it would have read zero.
 	began atomic.Pointer[time.Time]

@@ -72,6 +72,31 @@ func TestAnExpiredTokenStaysSoThroughASetbackAndARestart(t *testing.T) {
 	})
 }
 
+func TestATokenThatExpiredWhileAllWereOffStaysSo(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		brief, lasting := s.issue("brief", 30*time.Second), s.issue("lasting", time.Hour)
+		for _, spell := range []struct{ off, skew time.Duration }{{40 * time.Second, 0}, {0, -2 * time.Minute}} {
+			for _, m := range s.machines {
+				m.stop()
+				m.skew.Store(int64(spell.skew))
+			}
+			time.Sleep(spell.off)
+			for _, m := range s.machines {
+				m.start()
+			}
+			s.awaitHealth()
+			for _, m := range s.machines {
+				if _, err := get(m.bearer(brief), "k"); recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
+					t.Errorf("with the clocks out by %v, the expired token gives %v", spell.skew, err)
+				}
+				if _, err := get(m.bearer(lasting), "k"); err != nil {
+					t.Errorf("with the clocks out by %v, a token with time left gives %v", spell.skew, err)
+				}
+			}
+		}
+	})
+}
+
 func TestANodeThatRanAloneEndsNoTokenEarly(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		alone, others := s.machines[2], s.machines[:2]
@@ -90,7 +115,29 @@ func TestANodeThatRanAloneEndsNoTokenEarly(t *testing.T) {
 		}
 		alone.start()
 		time.Sleep(5 * time.Second)
-		_, err := get(others[0].bearer(token), "k")
+		if _, err := get(others[0].bearer(token), "k"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAStartWithTheClocksAheadEndsNoTokenEarly(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		token, lasting := s.issue("brief", time.Hour), s.issue("lasting", 30*24*time.Hour)
+		for _, skew := range []time.Duration{60 * 24 * time.Hour, 0} {
+			for _, m := range s.machines {
+				m.stop()
+				m.skew.Store(int64(skew))
+			}
+			for _, m := range s.machines {
+				m.start()
+			}
+			s.awaitHealth()
+		}
+		if _, err := get(s.machines[0].bearer(lasting), "k"); err != nil {
+			t.Errorf("a token with over a week left gives %v", err)
+		}
+		_, err := get(s.machines[0].bearer(token), "k")
 		if err != nil && recantpb.CodeOf(err) != recantpb.Code_CODE_UNAUTHENTICATED {
 			t.Fatal(err)
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/harbor-mutual/recant/internal/base/apijson"
-	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -91,7 +90,7 @@ func (n *Notary) Export(req *recantpb.ExportRequest, subject string, prefixes []
 		return nil, err
 	}
 	if req.Cursor == "" {
-		p.Txn = form.Format == FormatCSV && n.router.Layout().Has(format.NamedTxns)
+		p.Txn = form.Format == FormatCSV // an export that release 0.4.0 began goes on without it
 	}
 	form.sheet.NoTxn = !p.Txn
 	rows, lines, err := p.nextLines(req, form, audit)

@@ -8,14 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/evidence"
-	"github.com/harbor-mutual/recant/internal/node"
-	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -65,27 +59,6 @@ func TestAnExportIsCheckedWithNoCluster(t *testing.T) {
 		if _, err := evidence.CheckExport(bytes.NewReader(c.export), c.manifest, key); err == nil {
 			t.Errorf("%s: the check passed", name)
 		}
-	}
-}
-
-func TestACSVExportKeepsTheColumnsThatItBeganWith(t *testing.T) {
-	newest := cluster.Supported.Newest
-	cluster.Supported.Newest = format.Previous
-	h := &harness{t: t, Cluster: nodetest.StartWith(t, 1, func(fs vfs.FS, o node.InitOptions) (*cluster.Layout, string, error) {
-		defer func() { cluster.Supported.Newest = newest }()
-		return node.Init(fs, o)
-	})}
-	h.client = h.Dial()
-	h.fill(0, 2)
-	req := &recantpb.ExportRequest{Prefix: "policy/", Format: "csv", Limit: 1}
-	first := must(h.client.Evidence().Export(t.Context(), req))
-	must(h.client.Service().Finalize(t.Context(), &recantpb.FinalizeRequest{}))
-	fresh := must(h.client.Evidence().Export(t.Context(), req))
-	req.Cursor = first.Cursor
-	rest := must(h.client.Evidence().Export(t.Context(), req))
-	rows := must(csv.NewReader(bytes.NewReader(append(first.Lines, rest.Lines...))).ReadAll()) // which wants even rows
-	if len(rows) != 3 || slices.Contains(rows[0], "txn") || !bytes.Contains(fresh.Lines, []byte(",txn\n")) {
-		t.Errorf("across the finalize the export has %q, and after it %q", rows, fresh.Lines)
 	}
 }
 

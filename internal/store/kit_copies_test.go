@@ -34,7 +34,7 @@ var roomy = Options{CacheBytes: 16 << 20, MemoryBytes: 1, SegmentBytes: 1 << 20,
 func TestOnlyALargeCopyIsLeftOutAndOnlyInTheNewestFormat(t *testing.T) {
 	t.Parallel()
 	previous := roomy
-	previous.ActiveFormat = func() format.Number { return format.Previous }
+	previous.ActiveFormat = func() format.Number { return format.Number(format.KitsWithoutCopies) - 1 }
 	for _, c := range []struct {
 		opts              Options
 		valueBytes, named int

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/format"
 )
 
 // Elections give a lost node's groups to its few neighbours, and often all to one. A job's batch waits for the slowest
@@ -22,9 +21,6 @@ const leastGain = 0.02
 // relieveLeaders keeps the handovers few. It starts from what the elections gave, makes only steps that lower the
 // busiest node, waits while more nodes may be going, and undoes only the steps that were made for a node that leads again.
 func (p *planner) relieveLeaders() {
-	if !p.Has(format.Relief) {
-		return
-	}
 	away := slices.DeleteFunc(slices.Clone(p.usable), func(id cluster.NodeID) bool { return !p.out(id) })
 	r := &relief{planner: p, leaders: map[cluster.GroupID]cluster.NodeID{}, speeds: p.Relief.Speeds}
 	if p.facts.Speeds != nil {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/format"
 )
 
 // outage plays elections and handovers in a cluster whose replicas stay where they are.
@@ -139,7 +138,6 @@ func TestNothingIsPassedOnWhereThatWouldNotHelp(t *testing.T) {
 			o.lose(inOneZone, aZone...)
 			o.facts.Nodes[0].DiskFull, o.facts.Nodes[3].DiskFull, o.facts.Nodes[6].DiskFull = true, true, true
 		},
-		"the upgrade is not finalized": func(o *outage) { o.lose(inOneZone, aZone...); o.Format = format.Previous },
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := newOutage(t, 9, 3, 72)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hedge"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -14,10 +13,7 @@ import (
 // A read of the present need not wait for a leader that is late. Another voter can answer it aside, once it has won a canvass.
 
 // ReadsAside reports whether the cluster's followers can.
-func (rt *Router) ReadsAside() bool {
-	layout := rt.Layout()
-	return layout.Has(format.Canvasses) && layout.Replicas() >= 3
-}
+func (rt *Router) ReadsAside() bool { return rt.Layout().Replicas() >= 3 }
 
 // Canvass begins, inside a handler, what takes the place of a leader's Confirm. Once reach has returned nil,
 // r has applied each entry that was committed before the call and that bears on the read. reach must be called.

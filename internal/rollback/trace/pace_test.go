@@ -93,7 +93,7 @@ func TestGroupsAtTheirOwnPacesGiveTheOraclesSpans(t *testing.T) {
 			oracle, _, end := sparseWorld(seed)
 			w, _, _ := sparseWorld(seed)
 			w.length, w.loseOneIn, w.failOneIn = plenty, 200*int(seed%2), 300*int(seed%3/2)
-			w.format = []format.Number{format.Previous, format.Newest, format.Newest}[seed/6%3]
+			w.format = []format.Number{withoutKeptSearches, format.Newest, format.Newest}[seed/6%3]
 			var mu sync.Mutex
 			calls := seed
 			d := delayedDriver(t, w, func(cluster.GroupID, *pb.StepRequest) time.Duration {

@@ -21,7 +21,7 @@ import (
 
 // inBothFormats runs a test before the finalize, and after it with the driver judging all plain scans.
 func inBothFormats(t *testing.T, test func(t *testing.T, f format.Number)) {
-	for _, f := range []format.Number{format.Previous, format.Newest} {
+	for _, f := range []format.Number{withoutKeptSearches, format.Newest} {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { test(t, f) })
 	}
 }

@@ -80,7 +80,7 @@ type world struct {
 
 func newWorld(groups, windowEvents int, seed uint64) *world {
 	w := &world{
-		format: format.Previous, shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, marks: marks.New(marks.NewRoom(1 << 40)),
+		format: withoutKeptSearches, shards: uint32(2 * groups), byRef: map[change.Ref]*entry{}, versions: map[string][]hlc.Timestamp{}, marks: marks.New(marks.NewRoom(1 << 40)),
 		roundBytes: min(windowEvents, 1<<20) * usualEventBytes * max(groups, windowsPart), maxBacklogBytes: plenty,
 		memory: &Memory{Keys: plenty, BacklogBytes: 1 << 40, SearchBytes: 1 << 40, WindowBytes: 1 << 40}, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
@@ -480,3 +480,6 @@ func (r *rows) Raise(ctx context.Context, row store.Row) error {
 }
 
 func (w *world) Saved(context.Context, hlc.Timestamp) error { return nil }
+
+// withoutKeptSearches is the format before searches outlived their drivers and leaders.
+const withoutKeptSearches = format.Number(format.KeptSearches) - 1

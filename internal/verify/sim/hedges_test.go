@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -184,14 +183,12 @@ func TestAnOldDiskGivesNoHedgeItsMajority(t *testing.T) {
 	})
 }
 
-// A node of the last release would drop its link at a canvass.
-func TestFollowersAnswerOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
+func TestFollowersAnswerInEitherFormat(t *testing.T) {
 	inEitherFormat(t, oneGroup(3), func(t *testing.T, s *scenario) {
 		_, others := s.roles()
-		finalized := mustCall(others[0], api.Status, &recantpb.StatusRequest{}).Format == uint32(cluster.Supported.Newest)
 		offered, answered := mustCall(others[0], api.Routes, &recantpb.RoutesRequest{}).TakesHedges, s.getAside(others[0], "policy/1") != nil
-		if offered != finalized || answered != finalized {
-			t.Errorf("finalized: %v, offered: %v, answered: %v", finalized, offered, answered)
+		if !offered || !answered {
+			t.Errorf("offered: %v, answered: %v", offered, answered)
 		}
 	})
 }

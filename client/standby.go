@@ -20,9 +20,10 @@ func (c *Client) watchStandby() {
 	}
 }
 
-// outranks reports whether routes are to be kept in spite of a node's. A region that has been taken over may not know that.
+// outranks reports whether routes are to be kept in spite of a node's. A region that has been taken over may not know that,
+// and its nodes may have been removed since. It names a standby, as a cluster that is restored at the same addresses does not.
 func (r *routes) outranks(reply *recantpb.RoutesResponse, source *node) bool {
-	return slices.Contains(r.standby, source) && reply.Epoch <= r.epoch
+	return slices.Contains(r.standby, source) && reply.Epoch <= r.epoch || len(reply.StandbyNodes) > 0 && reply.Epoch < r.epoch
 }
 
 // adoptStandby returns the standby's nodes, and takes them out of some addresses.

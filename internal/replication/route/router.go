@@ -82,9 +82,10 @@ func (rt *Router) Epoch() uint64 { return rt.host.Epoch() + rt.hintEpoch.Load() 
 func (rt *Router) Routes() *recantpb.RoutesResponse {
 	epoch, layout := rt.Epoch(), rt.Layout()
 	routes := &recantpb.RoutesResponse{Shards: layout.Shards, RoutesEpoch: epoch, Partitions: layout.Partitions, PacksValues: true, TakesHedges: rt.ReadsAside()}
+	routes.Epoch = layout.LastRecovery().Epoch
 	index := make([]uint32, len(layout.Nodes)+1)
 	for _, n := range layout.Standby() {
-		routes.StandbyNodes, routes.Epoch = append(routes.StandbyNodes, &recantpb.NodeAddress{Name: n.Name, Grpc: n.GRPC, Http: n.URL()}), layout.LastRecovery().Epoch
+		routes.StandbyNodes = append(routes.StandbyNodes, &recantpb.NodeAddress{Name: n.Name, Grpc: n.GRPC, Http: n.URL()})
 	}
 	for i, n := range layout.Serving() {
 		index[n.ID] = uint32(i)

@@ -31,6 +31,7 @@ type Clock struct {
 	latest, shown atomic.Uint64
 	// anchoredUntil is anchorLife after the keeper was last known to hear most clocks.
 	anchoredUntil atomic.Int64
+	standsBy      atomic.Bool
 
 	waited, outwaited atomic.Int64
 }
@@ -70,12 +71,16 @@ func (c *Clock) Ready() error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", text)
 }
 
+// StandBy says whether the node stamps nothing. If so, Now issues nothing either, and the clock holds only what it has observed.
+// So a time that is wrong in a standby reaches no caller's token, and leaves no trace once it is mended.
+func (c *Clock) StandBy(on bool) { c.standsBy.Store(on) }
+
 // Now returns a timestamp above every one that the clock has issued or observed.
 func (c *Clock) Now() Timestamp {
-	physical := uint64(c.physical())
+	physical, standsBy := uint64(c.physical()), c.standsBy.Load()
 	for {
 		latest := c.latest.Load()
-		if next := Timestamp(max(latest+1, physical)).Lettered(); c.latest.CompareAndSwap(latest, uint64(next)) {
+		if next := Timestamp(max(latest+1, physical)).Lettered(); standsBy || c.latest.CompareAndSwap(latest, uint64(next)) {
 			return next
 		}
 	}

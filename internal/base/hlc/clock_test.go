@@ -113,3 +113,16 @@ func BenchmarkOutwaitWhenOver(b *testing.B) {
 		_ = clock.Outwait(b.Context(), stamp)
 	}
 }
+
+func TestAClockThatStandsByGivesNoTokenOfItsOwnTime(t *testing.T) {
+	withCluster(t, "a", func(c *testCluster) {
+		n := c.nodes[0]
+		c.start(n)
+		n.clock.StandBy(true)
+		c.talk(time.Second)
+		logged := n.clock.Now().Add(-time.Minute).Lettered()
+		if n.clock.Observe(logged); n.clock.Token() != logged {
+			t.Errorf("it has logged up to %v, and gives the token %v", logged, n.clock.Token())
+		}
+	})
+}

@@ -130,6 +130,9 @@ func makeSwitch(order Order, serving, standby []Report) (*Plan, error) {
 	if apart := s.reports[0].Time.Sub(next.reports[0].Time).Abs(); !frozen && apart > maxTimesApart {
 		return nil, refuse("the regions' times are %v apart, or one has yet to learn its own; mend the clocks first", apart.Round(time.Second))
 	}
+	if lead := latestIn(next.reports).Time().Sub(latestIn(s.reports).Time()); !frozen && lead > maxTimesApart {
+		return nil, refuse("some node of the standby would date changes %v ahead; mend the clocks first, and then stop all its nodes and start them again", lead.Round(time.Second))
+	}
 	var able [][]cluster.NodeID
 	for i, r := range s.layout.Ranges {
 		leader, err := s.lastLeader(r)
@@ -154,6 +157,10 @@ func makeSwitch(order Order, serving, standby []Report) (*Plan, error) {
 	}
 	p.begin()
 	return p, nil
+}
+
+func latestIn(reports []Report) hlc.Timestamp {
+	return slices.MaxFunc(reports, func(a, b Report) int { return cmp.Compare(a.Latest, b.Latest) }).Latest
 }
 
 func (s *survey) lastLeader(r cluster.Range) (trace, error) {

@@ -165,8 +165,9 @@ func (k *Keeper) inTurn(step func() error) error {
 
 func (k *Keeper) show() { k.shown.Store(&shown{*k.Folder, k.dataEpoch}) }
 
-// takeSide makes the stores and the connections agree with the view's epoch and the fence.
+// takeSide makes the clock, the stores and the connections agree with the view's epoch and the fence.
 func (k *Keeper) takeSide() {
+	k.Host.Clock.StandBy(k.Layout().IsStandby(k.Host.Self))
 	k.Host.SetFenced(k.Folder.fence != nil)
 	k.Host.Peers.TakeSide(k.Folder.fence != nil)
 }

@@ -23,7 +23,7 @@ func (n *node) openStandby() (err error) {
 		Fenced: n.keeper.Fenced, Meet: n.keeper.Estranged,
 	})
 	if err == nil {
-		n.keeper.Standby = n.standby
+		n.keeper.Standby, n.signIn.Mirrored = n.standby, n.standby.LastLogged
 		n.standby.Register(n.metrics)
 	}
 	return err

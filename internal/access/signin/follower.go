@@ -54,6 +54,9 @@ const (
 
 // Follower polls for the policy, and hands it to a signer.
 type Follower struct {
+	// Mirrored returns the last version of a record that this node has logged for the standby, or zero. Set it before the node runs.
+	Mirrored func(key string) (hlc.Timestamp, []byte)
+
 	signer  *auth.Signer
 	router  *route.Router
 	host    *replica.Host

@@ -1,6 +1,7 @@
 package signin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,15 +26,22 @@ type sharedCopy struct {
 	// Whole says that the node has forgotten no version that it ever saved.
 	Whole bool   `json:"whole,omitempty"`
 	Epoch uint64 `json:"epoch,omitempty"`
-	// Stored is the record in the node's own replica. No poll may have fetched that yet, or the file may be lost.
+	// Stored is the record in the node's own replica, or at the end of its mirror's log. No poll may have fetched that yet, or the file may be lost.
 	Stored *sharedCopy `json:"stored,omitempty"`
 }
 
 // Copy returns this node's policy, for its report. The clock is then past its version.
+//
+// A takeover applies more of a mirror's log only once the plan is made, and the plan's policy then replaces the record.
+// So the report must have whatever that log can bring.
 func (f *Follower) Copy() json.RawMessage {
 	c := sharedCopy{Whole: f.copy.whole.Load(), Epoch: f.router.Layout().LastRecovery().Epoch}
 	c.Version, c.Value = f.signer.Adopted()
 	c.Stored = f.stored()
+	if version, value := f.Mirrored(auth.PolicyKey); version != 0 {
+		c.Stored = &sharedCopy{Version: version, Value: value}
+		f.host.Clock.Observe(version)
+	}
 	f.host.Clock.Observe(c.Version)
 	text, _ := json.Marshal(c) // it has nothing that cannot be encoded
 	return text
@@ -69,7 +77,8 @@ func newestCopy(layout *cluster.Layout, reports []recovery.Report, contradicted 
 func Recovered(signer *auth.Signer, plan *recovery.Plan, reports []recovery.Report, token string, choosesVoid bool) (start json.RawMessage, voids bool, err error) {
 	layout, shifts := plan.Layout, plan.Order.Shift != ""
 	contradicted := slices.ContainsFunc(reports, func(r recovery.Report) bool { return r.Contradicted })
-	newest, whole, err := newestCopy(layout, reports, contradicted)
+	overruled := func(r recovery.Report) bool { return r.Epoch.PartedFrom(plan.From) } // its epoch may have the same number
+	newest, whole, err := newestCopy(layout, slices.DeleteFunc(slices.Clone(reports), overruled), contradicted)
 	if err != nil {
 		return nil, false, err
 	}
@@ -105,6 +114,20 @@ func Recovered(signer *auth.Signer, plan *recovery.Plan, reports []recovery.Repo
 	}
 	start, err = json.Marshal(sharedCopy{Version: newest.Version, Value: newest.Value})
 	return start, voids, err
+}
+
+// Voids reports whether a plan has made every earlier token void. Its ID does not say, as a takeover's operator chooses that later.
+func Voids(signer *auth.Signer, plan *recovery.Plan) bool {
+	var start sharedCopy
+	if json.Unmarshal(plan.SignIn, &start) != nil {
+		return false
+	}
+	p, err := signer.ParsePolicy(start.Value)
+	if err != nil {
+		return false
+	}
+	by := p.Signing.Recoverer
+	return by != nil && !by.Replaced && by.Subject == cmp.Or(plan.Order.Via, plan.Order.Actor)
 }
 
 // formerEpoch returns the number of the one whose data a plan's layout goes on from.

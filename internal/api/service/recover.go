@@ -66,7 +66,12 @@ func (s *Service) Recover(ctx context.Context, c Caller, req *recantpb.RecoverRe
 			return nil, recantpb.Errorf(recantpb.Code_CODE_OUTCOME_UNKNOWN, "the plan is committed, and this node has yet to follow it; repeat the command")
 		}
 		token, err := s.awaitService(ctx, c)
-		return &recantpb.RecoverResponse{Plan: describePlan(drive.Draft{Plan: plan, VoidsTokens: token != ""}), Token: token}, err
+		voided := token != "" || signin.Voids(s.deps.Signer, plan)
+		if err == nil && req.Tokens == recantpb.TokensVoid && !voided {
+			return nil, recantpb.Invalidf("this takeover has been made already, and kept the tokens, so none was made void. " +
+				"To end them all now, run \"recant token rotate\" and then \"recant token retire\"")
+		}
+		return &recantpb.RecoverResponse{Plan: describePlan(drive.Draft{Plan: plan, VoidsTokens: voided}), Token: token}, err
 	})
 }
 

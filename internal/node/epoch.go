@@ -64,11 +64,18 @@ func (p *process) settle(ctx context.Context, due *epoch.Due) error {
 	go p.stopAtCrash(ctx, cancel)
 	return p.withStore(budget.New(p.Cores), func(o Options, st *store.Store) error {
 		logged, _, err := wal.Read(wal.Options{FS: o.FS, Dir: o.FS.PathJoin(o.Dir, logDir), MarkFS: o.MarkFS, MarkPath: o.markPathOf(p.identity)})
-		if err == nil {
-			self := p.identity.Layout.Node(p.identity.Self)
-			p.settled = due.Settle(ctx, p.folder, epoch.Data{Self: self, Layout: p.view.Layout(), Store: st, Logged: logged, Salvage: o.writeSalvage, OfferOrders: orders.Offer, Log: o.Log}, p.settled)
+		if err != nil {
+			return err
 		}
-		return err
+		taped, _, err := wal.Read(wal.Options{FS: o.FS, Dir: o.FS.PathJoin(o.Dir, tapeDir), MarkFS: vfs.NewMem()})
+		if err != nil {
+			return err
+		}
+		p.settled = due.Settle(ctx, p.folder, epoch.Data{
+			Self: p.identity.Layout.Node(p.identity.Self), Layout: p.view.Layout(), Store: st, Logged: logged, Taped: taped, DivideRows: DivideRows,
+			Salvage: o.writeSalvage, OfferOrders: orders.Offer, Log: o.Log,
+		}, p.settled)
+		return nil
 	})
 }
 

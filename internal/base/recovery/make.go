@@ -108,7 +108,11 @@ func (p *Plan) begin() {
 			p.Fenced = append(p.Fenced, n.ID)
 		}
 	}
-	p.Skipped = p.Layout.EpochAfter(p.After.Number()) - p.After.Number() - 1
+	last := p.After.Number()
+	if p.From.PartedFrom(p.After) { // the data's terms have its own number, and a number that is left out shows an epoch to be given up
+		last = max(last, p.From.Number()+1)
+	}
+	p.Skipped = p.Layout.EpochAfter(last) - p.After.Number() - 1
 	p.Layout.Epoch = string(p.Epoch())
 	begun := cluster.Recovery{Epoch: p.Epoch().Number(), At: o.At, Actor: o.Actor, Via: o.Via, Reason: o.Reason, Request: o.Request}
 	if o.Shift == Takeover {

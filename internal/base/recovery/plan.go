@@ -53,7 +53,7 @@ type Plan struct {
 	// only if fenced disks are recovered, and the new epoch must then fence the disks that had fenced those.
 	From  Epoch `json:"from,omitempty"`
 	After Epoch `json:"after,omitempty"`
-	// Skipped counts the numbers above After's that a restored history has used.
+	// Skipped counts the numbers above After's that a restored history has used, or one that a takeover had overruled.
 	Skipped uint64 `json:"skipped,omitempty"`
 	// Disks go on, and are in the order of their nodes. Fenced has the other members that the layout knows.
 	Disks  []Disk           `json:"disks"`

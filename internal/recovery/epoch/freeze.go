@@ -85,7 +85,7 @@ func (k *Keeper) report(nonce uint64) (recovery.Report, error) {
 		r.Freezes = append(r.Freezes, recovery.Freeze{First: z.First, Rebooted: z.Lineage != k.Host.Lineage()})
 	}
 	if f := k.Folder.fence; f != nil && f.By != nil {
-		r.FencedBy, r.FencedSince = epochOf(f.By), recovery.PartedAt(f.By, k.dataEpoch.Number())
+		r.FencedBy, r.FencedSince = epochOf(f.By), recovery.PartedAt(f.By, k.dataEpoch.SharedWith(epochOf(f.By)).Number())
 	} else {
 		r.Contradicted = f != nil
 	}

@@ -14,6 +14,7 @@ import (
 
 // Two nodes whose handshake fails meet, and each tells the other the newest epoch that it knows. So word of a recovery
 // spreads from any node to any other. One that the plan lists follows it, and any other is fenced.
+// Word of a takeover also fences the epochs that it overrules.
 
 // meetEvery is the pause between meetings with one node. A frozen node makes none, as callers are waiting.
 const meetEvery = time.Second
@@ -96,7 +97,8 @@ func (k *Keeper) hear(from cluster.Node, theirs presence) error {
 		case f.listedBy(theirs.Start.Plan, k.Host.Self) >= 0: // under any nonce, as that plan has come further than a later freeze's
 			return k.enter(theirs.Start.Plan)
 		case f.frozen() && theirs.Start.Plan == nil: // the plan may list this node
-		case theirs.Known.Descends(own.Known), parted && own.Emptied && !theirs.Emptied:
+		case recovery.Overrules(own.Start.Layout, theirs.Start.Layout) && !own.Emptied: // it is fenced as it hears of this one
+		case theirs.Known.Descends(own.Known), parted && own.Emptied && !theirs.Emptied, recovery.Overrules(theirs.Start.Layout, own.Start.Layout) && !theirs.Emptied:
 			return k.fenceOff(leftOutOf(theirs.Start.Layout))
 		case parted:
 			if _, seen := k.parted.Swap(from.ID, time.Now()); !seen {

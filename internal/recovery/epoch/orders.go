@@ -37,8 +37,9 @@ func (d *Due) lackingIn(ctx context.Context, found []surplus) Lacking {
 
 func (d *Due) leftOut() hlc.Timestamp {
 	var from uint64
+	shared := d.dataEpoch.SharedWith(epochOf(d.into.Layout))
 	for _, r := range d.into.Layout.Recoveries {
-		if from == d.dataEpoch.Number() && epochOf(d.into.Layout).Descends(d.dataEpoch) {
+		if from == shared.Number() && (shared == d.dataEpoch || r.Cut != 0) {
 			return r.At
 		}
 		from = r.Epoch

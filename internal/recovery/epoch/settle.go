@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -25,8 +26,10 @@ type Data struct {
 	Self   cluster.Node
 	Layout *cluster.Layout
 	// Store is given entries that may not be committed, so it must then be closed with no checkpoint.
-	Store  *store.Store
-	Logged map[cluster.GroupID]*wal.Group
+	Store *store.Store
+	// Logged is the replicas' log, and Taped the mirrors'.
+	Logged, Taped map[cluster.GroupID]*wal.Group
+	DivideRows    store.NewRowDivider
 	// Salvage makes a durable export under a name, and returns its path.
 	Salvage func(name string, changes salvage.Changes) (path string, _ error)
 	// OfferOrders returns the keys of those that are not known to be settled, even if it fails.
@@ -56,7 +59,14 @@ func (o Outcome) describe(f *fence) string {
 // have been acknowledged, and gives their revocations and suspensions again.
 // If none is known to have been committed, the folder is then due to be emptied. Otherwise the node keeps everything.
 func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Outcome {
-	kept, err := d.salvage(ctx, data)
+	var kept string
+	leftOver, err := replica.ApplyTape(ctx, data.Store, data.Layout, data.Taped, data.DivideRows)
+	if err == nil {
+		kept, err = d.salvage(ctx, data)
+	}
+	if leftOver {
+		kept = cmp.Or(kept, "it may hold committed writes that the cluster lacks") + ". It cannot export those that came after a split of which it had yet to hear"
+	}
 	if member := d.into.Layout.Node(data.Self.ID); kept == "" && err == nil && (member.Name != data.Self.Name || member.Key != data.Self.Key) {
 		kept = "it is not a member in that epoch; it can join again with an empty folder"
 	}
@@ -176,8 +186,8 @@ func (d *Due) alteredBy(g *store.Group, versions []hlc.Timestamp, committed hlc.
 		}
 		altered.After = min(altered.After, c.Commit()-1)
 	}
-	recoveries := d.into.Layout.Recoveries
-	if i := slices.IndexFunc(recoveries, func(r cluster.Recovery) bool { return r.Epoch > d.dataEpoch.Number() }); i >= 0 {
+	recoveries, shared := d.into.Layout.Recoveries, d.dataEpoch.SharedWith(epochOf(d.into.Layout))
+	if i := slices.IndexFunc(recoveries, func(r cluster.Recovery) bool { return r.Epoch > shared.Number() }); i >= 0 {
 		altered.UpTo = max(altered.UpTo, recoveries[i].At)
 	}
 	return altered, nil

@@ -138,14 +138,11 @@ func (h *Host) divide(ctx context.Context, r *Replica, layout *cluster.Layout) e
 	if err != nil || last.GetSeal() == nil {
 		return err
 	}
-	first := &wire.Membership{Version: 1, Plan: heirs[0].Epoch, Voters: last.Voters, Term: last.Term, Index: last.Index, Birth: last.Seal}
 	began := time.Now()
 	defer r.dividing.Store(false)
 	err = r.withRoomForHeirs(sealedReserveShare, func() error {
 		r.dividing.Store(true)
-		return r.store.Divide(ctx, store.Division{
-			Shards: layout.Shards, Heirs: heirs, Index: last.Index, Term: last.Term, Members: members{first}.encode(), Rows: h.DivideRows,
-		})
+		return r.store.Divide(ctx, divisionAt(last, layout, r.id, h.DivideRows))
 	})
 	if err == nil {
 		h.Log.Info("split a group", "shards", r, "took", time.Since(began).Round(time.Millisecond))
@@ -164,6 +161,13 @@ func (h *Host) divide(ctx context.Context, r *Replica, layout *cluster.Layout) e
 			}
 		}
 	})
+}
+
+// divisionAt takes the membership that has sealed a parent.
+func divisionAt(last members, layout *cluster.Layout, parent cluster.GroupID, rows store.NewRowDivider) store.Division {
+	heirs := layout.HeirsOf(parent)
+	first := &wire.Membership{Version: 1, Plan: heirs[0].Epoch, Voters: last.Voters, Term: last.Term, Index: last.Index, Birth: last.Seal}
+	return store.Division{Shards: layout.Shards, Heirs: heirs, Index: last.Index, Term: last.Term, Members: members{first}.encode(), Rows: rows}
 }
 
 // startAsHeir campaigns at once, as callers are waiting. The first to start finds nobody, and the second a majority.

@@ -93,23 +93,29 @@ func (f *feed) resume(ctx context.Context, text string, layout *cluster.Layout) 
 	if f.position, err = cursor.Decode(text, f.name); err != nil {
 		return page{}, nil, err
 	}
+	var beyond []*recantpb.Gap
 	if parted := f.bearings.cross(layout); f.position.AsOf > parted {
 		if f.position.AsOf = parted; lastPassed(f.position) > parted {
+			beyond = f.passedBeyond(parted, layout)
 			f.position = cursor.Cursor{AsOf: parted, Version: max(parted+1, f.bearings.start)}
 		}
 	}
 	if err := f.router.Clock().Admit(ctx, f.position.AsOf); err != nil {
 		return page{}, nil, err
 	}
-	return f.catchUp(ctx, layout)
+	p, gaps, err := f.catchUp(ctx, layout)
+	return p, append(gaps, beyond...), err
 }
 
 // advance is await, with the gaps that it passes. If a recovery or a gap comes meanwhile it stays where it was, as its bearings are from before.
+// It then fails if it has found changes, since an empty page would say that there are none.
 func (f *feed) advance(ctx context.Context, patience time.Duration, layout *cluster.Layout) (page, []*recantpb.Gap, error) {
 	from := f.position
 	p, err := f.await(ctx, patience)
 	if bearingsIn(f.router.Layout()) != bearingsIn(layout) {
-		f.position = from
+		if f.position = from; err == nil && len(p.changes) > 0 {
+			err = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a recovery or a switch of regions came amid this call; send the same cursor again")
+		}
 		return page{}, nil, err
 	}
 	return p, layout.GapsBetween(from.Version, lastPassed(f.position), f.query.Keys), err

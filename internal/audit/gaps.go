@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ import (
 // bearings are what a cursor's last page knew of recoveries. They are zero, and take no room, until there has been one.
 type bearings struct {
 	epoch uint64
+	// began is that recovery's stamp, as a takeover may overrule an epoch with its own number. It is zero in a cursor of release 0.5.0.
+	began hlc.Timestamp
 	// gaps counts those of the layout that it has dealt with.
 	gaps int
 	// start is a feed's first version, and again the position from which it reads the next gap again.
@@ -30,18 +33,19 @@ type bearings struct {
 
 const (
 	bearingsMark = "!"
-	bearingsForm = "%x.%x.%x.%x"
+	// Release 0.5.0 writes all but the last of these, and reads no further.
+	bearingsForm, leastBearings = "%x.%x.%x.%x.%x", 4
 )
 
 func bearingsIn(layout *cluster.Layout) bearings {
-	return bearings{epoch: layout.LastRecovery().Epoch, gaps: len(layout.Gaps)}
+	return bearings{epoch: layout.LastRecovery().Epoch, began: layout.LastRecovery().At, gaps: len(layout.Gaps)}
 }
 
 func (b bearings) addTo(text string) string {
 	if b.epoch == 0 && b.gaps == 0 {
 		return text
 	}
-	text += bearingsMark + fmt.Sprintf(bearingsForm, b.epoch, b.gaps, uint64(b.start), uint64(b.again.Version))
+	text += bearingsMark + fmt.Sprintf(bearingsForm, b.epoch, b.gaps, uint64(b.start), uint64(b.again.Version), uint64(b.began))
 	if b.again.Key != "" {
 		text += bearingsMark + cursor.Encode(b.again, nil)
 	}
@@ -54,7 +58,10 @@ func cutBearings(text string, layout *cluster.Layout) (rest string, b bearings, 
 		return rest, b, nil
 	}
 	suffix, again, exact := strings.Cut(suffix, bearingsMark)
-	_, err := fmt.Sscanf(suffix, bearingsForm, &b.epoch, &b.gaps, &b.start, &b.again.Version)
+	n, err := fmt.Sscanf(suffix, bearingsForm, &b.epoch, &b.gaps, &b.start, &b.again.Version, &b.began)
+	if n == leastBearings {
+		err = nil
+	}
 	if exact && err == nil {
 		b.again, err = cursor.Decode(again, nil)
 	}
@@ -64,8 +71,11 @@ func cutBearings(text string, layout *cluster.Layout) (rest string, b bearings, 
 	if b.epoch > layout.LastRecovery().Epoch {
 		return "", b, recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the cursor is from after recovery %d, of which this node has not heard; ask another node", b.epoch)
 	}
-	if b.epoch != 0 && !slices.ContainsFunc(layout.Recoveries, func(r cluster.Recovery) bool { return r.Epoch == b.epoch }) {
-		return "", b, recantpb.Invalidf("the cursor is from epoch %d, whose history has been given up for that of fenced disks; start again without it, from before that epoch's gaps", b.epoch)
+	i := slices.IndexFunc(layout.Recoveries, func(r cluster.Recovery) bool { return r.Epoch == b.epoch && cmp.Or(b.began, r.At) == r.At })
+	if i >= 0 {
+		b.began = layout.Recoveries[i].At
+	} else if b.epoch != 0 {
+		return "", b, recantpb.Invalidf("the cursor is from epoch %d, whose history has been given up for that of fenced disks or of a standby; start again without it, from before that epoch's gaps", b.epoch)
 	}
 	return rest, b, nil
 }
@@ -80,7 +90,7 @@ func (b *bearings) cross(layout *cluster.Layout) hlc.Timestamp {
 	for shared < len(layout.Gaps) && layout.Gaps[shared].Epoch <= max(b.epoch, layout.Seam.Epoch) { // every cursor is younger than a seam
 		shared++
 	}
-	if b.epoch = layout.LastRecovery().Epoch; shared <= b.gaps {
+	if b.epoch, b.began = layout.LastRecovery().Epoch, layout.LastRecovery().At; shared <= b.gaps {
 		b.gaps, b.again = shared, cursor.Cursor{}
 	}
 	return layout.Recoveries[next].At
@@ -135,6 +145,17 @@ func (q inquiry) checkNothingBehind(ctx context.Context, position cursor.Cursor,
 		return recantpb.Invalidf("the cursor is from before recovery %d, and has passed changes that may since have been lost or kept in a gap; start again without it", b.epoch)
 	}
 	return nil
+}
+
+// passedBeyond returns what the feed has passed after the end of a recovery's gaps. The side that was left out gave it that, so it is lost too.
+func (f *feed) passedBeyond(parted hlc.Timestamp, layout *cluster.Layout) (spans []*recantpb.Gap) {
+	for _, gap := range f.bearings.unknown(layout) {
+		if gap.UpTo == parted && layout.HasKeysIn(gap, f.query.Keys) {
+			gap.After, gap.UpTo = parted, lastPassed(f.position)
+			spans = append(spans, gap.Proto())
+		}
+	}
+	return spans
 }
 
 // catchUp names the gaps that the feed has passed without knowing, and returns a page of what is left of them.

@@ -32,6 +32,11 @@ func finalize(draft *cluster.Layout, f *wire.Finalization) error {
 		if len(draft.Nodes) != int(f.Nodes) {
 			return errMembersChanged
 		}
+		for _, gap := range draft.Gaps {
+			if !draft.Has(format.GapTails) && next.Has(format.GapTails) {
+				draft.UntailedEpochs = max(draft.UntailedEpochs, gap.Epoch)
+			}
+		}
 		draft.Format = next
 	}
 	return nil

@@ -10,5 +10,5 @@
   - *Run a real recovery at the first start.* A backup's cut is a state that a crash could have left, so there is nothing to repair, and its running rollbacks would be paused.
 - **Cost:** One more rollback that follows the cluster's changes, as after a recovery. It was not measured. A restored cluster serves nobody until its control group has a leader.
 - **The fault suite** then failed `minority-refuses` after its restore, with 455 writes through an isolated node. It gave each node its proxies' addresses only after a first start, and that start now stores a layout, so [the cuts missed](suite-cuts-the-wrong-links-after-a-vouch.md). A restored cluster now starts behind shared proxies.
-- **Left:** A version that the old cluster gives out after the new one has started lies past the gap. The two never hear of each other, so only stopping the old one helps. Such a version is a number like any of the new cluster's, so the trace could tell it only by looking up every declared read for ever, and a scan's moment not at all. An operator who knows when the old cluster stopped could widen the gap, as a fenced disk does. That was not built, and would list every save on a sound scan of that time. A cluster that an earlier release restored gains no gap.
+- **Left:** Versions that the old cluster gives out after the new one has started lay past the gap, and are [now looked up](writes-after-takeover-lie-past-gap.md). A cluster that an earlier release restored gains no gap.
 - **Tests:** `backup.TestARestoreNamesItsGapAndListsWhatWasBuiltOnLostWrites`, `backup.TestAFinalBackupLeavesNoGap`, `cluster.TestASeamGetsOneGapAndTheNextEpoch`, `service.TestARestoredClusterServesNobodyBeforeItHasItsGap`, `backup.TestNowIsNeverInARestoresGap`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 )
 
@@ -39,6 +40,9 @@ func (g Gap) HasShard(shard uint32) bool { return g.FirstShard <= shard && shard
 
 // Spans reports whether a version lies in the gap's span.
 func (g Gap) Spans(version hlc.Timestamp) bool { return g.After < version && version <= g.UpTo }
+
+// HasTail reports whether the first trace of a gap's epoch has looked, from its start, for lost versions past the gap's end.
+func (l *Layout) HasTail(g Gap) bool { return l.Has(format.GapTails) && g.Epoch > l.UntailedEpochs }
 
 // LogEndIn returns the part of a gap whose surviving changes are the end of the log that a recovery went on from,
 // and were not known to be committed. It returns the zero Gap, which spans nothing, if there is none.

@@ -120,6 +120,8 @@ type Layout struct {
 	Seam Seam `json:"seam,omitzero"`
 	// InheritedEpochs is the highest of that history's epochs and the seam's. The first recovery takes the next number. Before format 4 it is zero.
 	InheritedEpochs uint64 `json:"inherited_epochs,omitempty"`
+	// UntailedEpochs is the highest that had a gap before format 6.
+	UntailedEpochs uint64 `json:"untailed_epochs,omitempty"`
 	// LogEnds, since format 4, has the spans of unconfirmed changes that Recoveries do not show: those in inherited gaps, and in
 	// the wider gaps of a recovery that went back to fenced disks. Like Recoveries, it changes only with the epoch.
 	LogEnds []Gap `json:"log_ends,omitempty"`

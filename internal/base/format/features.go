@@ -71,6 +71,9 @@ const (
 	// Canvasses let a follower answer a read of the present, with a majority and no leader.
 	Canvasses Feature = 5
 
+	// GapTails has a gap's trace look up the versions that are declared past its end, and a layout say which epochs were too early for that.
+	GapTails Feature = 6
+
 	// Standby has members in another region, which mirror the groups and can take over.
 	Standby Feature = 5
 

@@ -171,7 +171,10 @@ func (s *Lookup) handleMissing(ctx context.Context, r *replica.Replica, req *pb.
 	}
 	resp := &pb.Refs{}
 	for _, ref := range req.GetRefs() {
-		c, err := r.Store().Change(hlc.Timestamp(ref.GetVersion()))
+		if head, err := r.Store().VersionAt(ref.GetKey(), hlc.Max); err == nil && head != 0 && uint64(head) == ref.GetVersion() { // which reads no history
+			continue
+		}
+		c, err := r.Store().ChangeWithoutReads(hlc.Timestamp(ref.GetVersion()))
 		if err != nil && !errors.Is(err, store.ErrNoVersion) {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,12 +22,15 @@ import (
 // recovered one. Its later changes then count as lost, so that a trace lists too much and misses nothing.
 const maxKept = 1 << 17
 
-// Losses are the versions in some gaps, but for the few at the end of each surviving log.
+// Losses are the versions in some gaps, but for the few at the end of each surviving log, and those that history lacks in their tail.
 type Losses struct {
-	gaps   []cluster.Gap
-	layout *cluster.Layout
-	kept   map[change.Ref]bool
-	// unmoved has each move that Probe has ruled out, and missing each change.Ref that it has not found.
+	gaps []cluster.Gap
+	// earlier are the gaps of the same epoch that other traces have, and later those of later epochs.
+	earlier, later  []cluster.Gap
+	tail, laterTail tail
+	layout          *cluster.Layout
+	kept            map[change.Ref]bool
+	// unmoved has each move that Probe has ruled out, and missing each change.Ref that it or LookAhead has not found.
 	unmoved, missing sync.Map
 	// history is nil if every version that may be lost counts.
 	history *Lookup
@@ -43,12 +47,34 @@ func PossibleLosses(layout *cluster.Layout) *Losses {
 	if len(layout.Gaps) == 0 {
 		return nil
 	}
-	return &Losses{gaps: layout.Gaps, layout: layout}
+	l := &Losses{gaps: layout.Gaps, layout: layout}
+	for _, gap := range layout.Gaps {
+		if layout.HasTail(gap) && (l.tail.after == 0 || gap.UpTo < l.tail.after) {
+			l.tail = tailOf(layout, gap)
+		}
+	}
+	return l
 }
 
-// LossesIn asks the groups what they have kept of some gaps. That never changes.
+// placeAmong finds what other traces have, given the first of this one's gaps.
+func (l *Losses) placeAmong(all []cluster.Gap, first cluster.Gap) {
+	reached := false
+	for _, gap := range all {
+		if reached = reached || gap == first; gap.Epoch == first.Epoch && !reached {
+			l.earlier = append(l.earlier, gap)
+		} else if gap.Epoch > first.Epoch {
+			l.later = append(l.later, gap)
+		}
+	}
+	if l.tail = tailOf(l.layout, append(slices.Clip(l.earlier), first)[0]); len(l.later) > 0 {
+		l.laterTail = tailOf(l.layout, l.later[0])
+	}
+}
+
+// LossesIn asks the groups what they have kept of some gaps, which are of one epoch. That never changes.
 func (s *Lookup) LossesIn(ctx context.Context, gaps []*recantpb.Gap) (*Losses, error) {
 	l := &Losses{history: s, layout: s.rt.Layout(), kept: map[change.Ref]bool{}}
+	l.placeAmong(l.layout.Gaps, cluster.GapOf(gaps[0]))
 	for _, gap := range gaps {
 		replies, err := route.Replan(func() (map[cluster.GroupID]*pb.Refs, error) {
 			return s.between.CallAll(ctx, fanout.ToEach(s.rt.Layout().GroupsIn(cluster.GapOf(gap)), &pb.Range{After: gap.After, UpTo: gap.UpTo}))
@@ -135,24 +161,36 @@ func (l *Losses) Probe(c *change.Change, partitions recantpb.Partitions) error {
 	return nil
 }
 
+func (l *Losses) spans(gap cluster.Gap, read change.Ref, partitions recantpb.Partitions) bool {
+	return gap.Spans(read.Version) && (gap.HasShard(partitions.ShardOf(read.Key, l.layout.Shards)) || l.moveOf(gap, read.Key, partitions).prefix != "")
+}
+
+func (l *Losses) lacks(read change.Ref, partitions recantpb.Partitions) bool {
+	spans := func(gap cluster.Gap) bool { return l.spans(gap, read, partitions) }
+	switch {
+	case len(l.earlier) > 0 && (l.tail.has(read.Version) || slices.ContainsFunc(l.earlier, spans)):
+		return false
+	case slices.ContainsFunc(l.gaps, spans):
+		return !l.kept[read]
+	}
+	return l.mayLackInTail(read, partitions) && (l.history == nil || has(&l.missing, read))
+}
+
 // ReadBy returns the first lost version that c declared, or else the prefix and the moment of its first scan in a gap, or else
-// c itself if that is Unconfirmed, or else nothing. The partitions are those of c's group.
+// c itself if that is Unconfirmed, or else nothing. It leaves out what an earlier trace has. The partitions are those of c's group.
 func (l *Losses) ReadBy(c *change.Change, partitions recantpb.Partitions) change.Ref {
 	for _, read := range c.Reads {
-		for _, gap := range l.gaps {
-			if gap.Spans(read.Version) && (gap.HasShard(partitions.ShardOf(read.Key, l.layout.Shards)) || l.moveOf(gap, read.Key, partitions).prefix != "") && !l.kept[read] {
-				return read
-			}
+		if l.lacks(read, partitions) {
+			return read
 		}
 	}
 	for _, scan := range c.Scans {
-		for _, gap := range l.gaps {
-			if gap.Spans(scan.AsOf) {
-				return change.Ref{Key: scan.Prefix, Version: scan.AsOf}
-			}
+		spans := func(gap cluster.Gap) bool { return gap.Spans(scan.AsOf) }
+		if slices.ContainsFunc(l.gaps, spans) && !slices.ContainsFunc(l.earlier, spans) {
+			return change.Ref{Key: scan.Prefix, Version: scan.AsOf}
 		}
 	}
-	if Unconfirmed(l.layout, l.gaps, c) {
+	if Unconfirmed(l.layout, l.gaps, c) && !Unconfirmed(l.layout, l.earlier, c) {
 		return change.Ref{Key: c.Key, Version: c.Version}
 	}
 	return change.Ref{}

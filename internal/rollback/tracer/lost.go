@@ -20,11 +20,42 @@ func (s *source) learnLosses(ctx context.Context, history *lookup.Lookup) (err e
 }
 
 func (s *source) Skim(r store.Range) iter.Seq2[*change.Change, error] {
-	return s.probing(s.Group.Skim(r))
+	if !s.losses.AsksAhead() {
+		return s.probing(s.Group.Skim(r))
+	}
+	return func(yield func(*change.Change, error) bool) {
+		for rest := r; ; {
+			last, err := s.losses.LookAhead(s.leading, s.Group.Skim(rest), s.Partitions())
+			if err != nil {
+				yield(nil, err)
+			}
+			if err != nil || last == 0 {
+				return
+			}
+			for c, err := range s.probing(s.Group.Skim(store.Range{After: rest.After, UpTo: last})) {
+				if !yield(c, err) {
+					return
+				}
+			}
+			rest.After = last
+		}
+	}
 }
 
 func (s *source) Late(upTo hlc.Timestamp) iter.Seq2[*change.Change, error] {
-	return s.probing(s.Group.Late(upTo))
+	if !s.losses.AsksAhead() {
+		return s.probing(s.Group.Late(upTo))
+	}
+	return func(yield func(*change.Change, error) bool) {
+		for c, err := range s.probing(s.Group.Late(upTo)) {
+			if err == nil {
+				_, err = s.losses.LookAhead(s.leading, func(yield func(*change.Change, error) bool) { yield(c, nil) }, s.Partitions())
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
 }
 
 // probing learns what LostRead needs to know of each change.

@@ -188,7 +188,7 @@ func callerOf(req *pb.StepRequest) string {
 
 func (s *Tracer) newPart(all *parts, req *pb.StepRequest, job *budget.Job) (*trace.Part, *source) {
 	r, p, targets := all.lead.Replica, req.GetPass(), target.Share(req.GetTargets())
-	source := &source{Group: r.Store(), pass: p, targets: targets, set: targets.Set, job: job, holds: fanout.HeldBy(s.rt, r)}
+	source := &source{Group: r.Store(), pass: p, targets: targets, set: targets.Set, job: job, holds: fanout.HeldBy(s.rt, r), leading: all.lead.Ctx}
 	c := trace.Config{
 		Source: source, Rows: table.SpaceOf(r, table.IndexRows(p)), Pacer: job, Memory: &s.memory, Cut: hlc.Timestamp(targets.GetCut()),
 		History: r.Store(), Repairs: lookup.Repairs{Lookup: s.lookup, Rollback: p.GetId()}, MaxBacklogBytes: maxBacklogBytes, PackFrom: packFrom,

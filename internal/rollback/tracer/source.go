@@ -30,6 +30,8 @@ type source struct {
 	labels target.Labels
 	// losses is nil unless the pass lists what was built on those. For no pass it has all that may be lost.
 	losses *lookup.Losses
+	// leading ends with the leader's term, and so ends the questions about those.
+	leading context.Context
 	// lateReaders is nil unless a replay has stored sways. It is for the step under way.
 	lateReaders *lookup.LateReaders
 	// rulesSince is above the resolves that were drafted by the rules before format 4, if the pass has that format's.

@@ -65,6 +65,20 @@ func TestARestoreNamesItsGapAndListsWhatWasBuiltOnLostWrites(t *testing.T) {
 	}
 }
 
+func TestWhatAClusterTakesAfterItsRestoreIsNamedToo(t *testing.T) {
+	original := start(t, 1)
+	b, _ := original.take(folderShelf(t.TempDir()))
+	restored := restore(t, b, 1)
+	sound := restored.save("sound")
+	lost := original.save("lost")
+	restored.awaitRecord("_recovery/1", "gaps")
+	restored.save("receipt", sound)
+	restored.save("invoice", lost)
+	if got := restored.conflictKeys("rb-recovery-1"); !slices.Equal(got, []string{"invoice"}) {
+		t.Errorf("the restore lists %v", got)
+	}
+}
+
 func TestAFinalBackupLeavesNoGap(t *testing.T) {
 	original := start(t, 1)
 	original.save("kept")

@@ -12,7 +12,9 @@ import (
 	"github.com/harbor-mutual/recant/internal/access/auth"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/conflict/resolve"
 	"github.com/harbor-mutual/recant/internal/recovery/epoch"
+	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/internal/suspension"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -79,7 +81,7 @@ func find(lacking epoch.Lacking) (all lostOrders, others []string, _ error) {
 		}
 		if id, isToken := strings.CutPrefix(c.Key, auth.TokenKeyPrefix); isToken {
 			all.Tokens[id], err = parseToken(c.Value)
-		} else if recantpb.IsSystemKey(c.Key) {
+		} else if recantpb.IsSystemKey(c.Key) && !resolve.IsDryRun(c) && !record.IsDryRun(c) {
 			var o order
 			if o, err = orderIn(c, lacking); (o.Revocation != nil || o.Suspension != nil) && lacking.MayBeAcknowledged(c) {
 				all.add(o)

@@ -175,7 +175,9 @@ func (s *survey) epochs() (from, after Epoch, _ error) {
 // keep leaves out the nodes that are removed, or whose data is fenced already, and sorts the others' replicas by group.
 func (s *survey) keep(epoch Epoch, standby []Report) error {
 	inEpoch := slices.DeleteFunc(slices.Clone(s.reports), func(r Report) bool { return r.Epoch != epoch })
-	if len(inEpoch) == 0 {
+	if len(inEpoch) == 0 && slices.ContainsFunc(standby, Report.hasCopy) {
+		return refuse("every disk is empty but the standby's; put a data folder back, or run: recant standby takeover")
+	} else if len(inEpoch) == 0 {
 		return refuse("every disk is empty; put a data folder back, or restore from a backup")
 	}
 	overruled := func(r Report) bool { return r.Contradicted && slices.ContainsFunc(inEpoch, r.yieldsTo) }

@@ -58,6 +58,10 @@ func makeTakeover(order Order, standby []Report) (*Plan, error) {
 	if len(standby) == 0 {
 		return nil, refuse("no node of a standby answers")
 	}
+	back := wayBackTo(standby)
+	if back.reports != nil {
+		standby = back.reports
+	}
 	s := newSurvey(standby)
 	s.reports = soundIn(s.layout, s.reports)
 	holdings := holdingsIn(s.reports)
@@ -79,6 +83,9 @@ func makeTakeover(order Order, standby []Report) (*Plan, error) {
 	// A transaction that is locked at the cut may have committed before it. Its changes are then written again, at other
 	// versions than a feed may have shown. So the gap begins with the oldest lock.
 	gapAfter := p.Cut
+	if back.reports != nil {
+		p.After, gapAfter = back.after, min(gapAfter, back.since)
+	}
 	for i, r := range s.layout.Ranges {
 		covering := filter(lines[i], func(h Holding) bool { return h.covers(p.Cut) })
 		if own := filter(covering, func(h Holding) bool { return h.Group == r.Group }); len(own) > 0 {

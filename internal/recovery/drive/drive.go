@@ -86,7 +86,22 @@ func (d Driver) plan(ctx context.Context, leaveOut []string) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	return d.draft(ctx, reports)
+	draft, err := d.draft(ctx, reports)
+	if err == nil && d.Order.Shift == recovery.Takeover && draft.From != draft.After {
+		err = d.checkNoneServes(ctx, draft.Plan)
+	}
+	return draft, err
+}
+
+// checkNoneServes refuses to go back to a fenced standby while the epoch that fenced it has data in reach. A takeover asks only the standby.
+func (d Driver) checkNoneServes(ctx context.Context, plan *recovery.Plan) error {
+	layout := d.Nodes.Layout()
+	for _, r := range d.reportsOf(ctx, layout.Serving()) {
+		if r.GoesOnWithout(plan) {
+			return recantpb.Invalidf("the standby is fenced, and %s runs on a later history. To give that history up, first stop its nodes or empty them", layout.Node(r.Node).Name)
+		}
+	}
+	return nil
 }
 
 // checkNoneIsLater refuses to fence running nodes of a later epoch, or any in favour of a contradicted disk.

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
@@ -68,21 +70,24 @@ func (d *Due) try(ctx context.Context, st *store.Store, layout *cluster.Layout) 
 		return err
 	}
 	d.into = r.Presence.Start
-	for _, g := range groupsWithData(st) {
+	return inGroupsWithData(ctx, st, func(ctx context.Context, g *store.Group) error {
 		if _, err := d.spansOf(ctx, g, layout); isHelpers(err) {
 			return err
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
-func groupsWithData(st *store.Store) (groups []*store.Group) {
+// inGroupsWithData works on many at once, as each question to a helper in another region takes three round trips.
+func inGroupsWithData(ctx context.Context, st *store.Store, work func(context.Context, *store.Group) error) error {
+	groups, ctx := errgroup.WithContext(ctx)
+	groups.SetLimit(askedAtOnce)
 	for _, g := range st.Groups() {
 		if g.ID() != cluster.ControlGroup && g.Applied().Index > 0 {
-			groups = append(groups, g)
+			groups.Go(func() error { return work(ctx, g) })
 		}
 	}
-	return groups
+	return groups.Wait()
 }
 
 // spansOf divides a group's shards as the helper's groups do.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -59,6 +60,7 @@ func (o Outcome) describe(f *fence) string {
 // have been acknowledged, and gives their revocations and suspensions again.
 // If none is known to have been committed, the folder is then due to be emptied. Otherwise the node keeps everything.
 func (d *Due) Settle(ctx context.Context, f *Folder, data Data, last Outcome) Outcome {
+	data.Log.Warn("salvaging this fenced node's data; it answers nothing until that is done", "helper", d.helper.Name)
 	var kept string
 	leftOver, err := replica.ApplyTape(ctx, data.Store, data.Layout, data.Taped, data.DivideRows)
 	if err == nil {
@@ -147,30 +149,42 @@ func (d *Due) proved(shards cluster.Span) bool {
 	})
 }
 
+// findSurplus returns a parent's before its heirs'.
 func (d *Due) findSurplus(ctx context.Context, data Data) (found []surplus, _ error) {
-	for _, g := range groupsWithData(data.Store) {
-		committed, err := replica.ApplyWholeLog(g, data.Logged[g.ID()])
+	var adding sync.Mutex
+	err := inGroupsWithData(ctx, data.Store, func(ctx context.Context, g *store.Group) error {
+		some, err := d.surplusOf(ctx, g, data)
+		adding.Lock()
+		defer adding.Unlock()
+		found = append(found, some...)
+		return err
+	})
+	slices.SortStableFunc(found, func(a, b surplus) int { return cmp.Compare(a.group.ID(), b.group.ID()) })
+	return found, err
+}
+
+func (d *Due) surplusOf(ctx context.Context, g *store.Group, data Data) (found []surplus, _ error) {
+	committed, err := replica.ApplyWholeLog(g, data.Logged[g.ID()])
+	if err != nil {
+		return nil, err
+	}
+	spans, err := d.spansOf(ctx, g, data.Layout)
+	if err != nil {
+		return nil, err
+	}
+	for _, span := range spans {
+		versions, err := d.lacking(ctx, g, span, data.Layout.Shards)
+		if err != nil {
+			return nil, err
+		} else if len(versions) == 0 {
+			continue
+		}
+		altered, err := d.alteredBy(g, versions, committed)
 		if err != nil {
 			return nil, err
 		}
-		spans, err := d.spansOf(ctx, g, data.Layout)
-		if err != nil {
-			return nil, err
-		}
-		for _, span := range spans {
-			versions, err := d.lacking(ctx, g, span, data.Layout.Shards)
-			if err != nil {
-				return nil, err
-			} else if len(versions) == 0 {
-				continue
-			}
-			altered, err := d.alteredBy(g, versions, committed)
-			if err != nil {
-				return nil, err
-			}
-			known := versions[0] <= committed
-			found = append(found, surplus{g, span, versions, altered, known, known || !d.proved(span)})
-		}
+		known := versions[0] <= committed
+		found = append(found, surplus{g, span, versions, altered, known, known || !d.proved(span)})
 	}
 	return found, nil
 }

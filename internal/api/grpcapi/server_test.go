@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -127,6 +130,14 @@ func TestAWatchFollowsReadinessAndEndsWithTheServer(t *testing.T) {
 	r.server.GracefulStop()
 	if _, err := watch.Recv(); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
 		t.Error(err)
+	}
+}
+
+func TestACallerWithNoTokenCannotLeaveALargeRequest(t *testing.T) {
+	watch, err := grpc_health_v1.NewHealthClient(start(t, nil).conn).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 1<<20)})
+	check(t, err)
+	if health, err := watch.Recv(); status.Code(err) != codes.ResourceExhausted {
+		t.Error(health, err)
 	}
 }
 

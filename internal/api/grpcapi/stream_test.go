@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -129,6 +130,28 @@ func TestRequestsInFlightAreConcurrentAndBounded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRefusalsThatAClientDoesNotReadKeepOneGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := start(t, nil).stream(t)
+		synctest.Wait()
+		const sent = 5000
+		before := runtime.NumGoroutine()
+		go func() {
+			for range sent {
+				_ = stream.SendMsg(raw(field(99, nil))) // a failure shows in the count of replies
+			}
+			_ = stream.CloseSend()
+		}()
+		synctest.Wait()
+		if more := runtime.NumGoroutine() - before; more > 100 {
+			t.Errorf("%d more goroutines", more)
+		}
+		if replies, end := drain(stream); len(replies) != sent || !errors.Is(end, io.EOF) {
+			t.Errorf("%d replies, then %v", len(replies), end)
+		}
+	})
 }
 
 func TestValuesThatAClientDoesNotReadAreDropped(t *testing.T) {

@@ -57,24 +57,27 @@ func bind[Req, Resp any](
 ) route {
 	return route{method, pattern, func(w http.ResponseWriter, r *http.Request, vars pathVars) {
 		fail := func(err error) { h.respond(w, forAllAttempts(r, failure(err))) }
-		caller, err := h.service.Authenticate(r.Header.Values)
-		if err != nil {
-			fail(h.service.Refuse(err))
+		var refusal error
+		defer func() { // once the ticket is released
+			if refusal != nil {
+				answerEarly(w, r, func() { fail(h.service.Refuse(refusal)) })
+			}
+		}()
+		caller, refusal := h.service.Authenticate(r.Header.Values)
+		if refusal != nil {
 			return
 		}
 		conn := admit.ConnAt(r.Context().Value(http.LocalAddrContextKey))
 		in := &input{pathVars: vars, query: parseQuery(r.URL.RawQuery), body: body{w: w, r: r, ticket: h.service.Ticket(caller, conn)}}
 		defer in.body.ticket.Release()
-		if err := in.body.ticket.Hold(0); err != nil {
-			fail(h.service.Refuse(err))
+		if refusal = in.body.ticket.Hold(0); refusal != nil {
 			return
 		}
 		req, err := decode(in)
 		if vague, ok := errors.AsType[apijson.Vague](err); ok && caller.IdempotencyKey != "" {
 			caller.Refusal, err = vague.Refusal, nil
 		}
-		if err = cmp.Or(err, in.finish(), in.body.ticket.HoldCall(in.body.read, req)); err != nil {
-			fail(h.service.Refuse(err))
+		if refusal = cmp.Or(err, in.finish(), in.body.ticket.HoldCall(in.body.read, req)); refusal != nil {
 			return
 		}
 		caller.Ticket = &in.body.ticket

@@ -59,6 +59,20 @@ func (b *body) readAll(limit int64) ([]byte, error) {
 	return data, b.ticket.MayDecode(b.read)
 }
 
+// answerEarly sends a refusal, and then takes the rest of a body that a node could have accepted. Many clients read nothing until
+// they have sent all, and would take a broken connection for a lost reply.
+func answerEarly(w http.ResponseWriter, r *http.Request, answer func()) {
+	conn := http.NewResponseController(w)
+	if r.ContentLength == 0 || r.ContentLength > maxBatchBodyBytes || conn.EnableFullDuplex() != nil {
+		answer()
+		return
+	}
+	answer()
+	if conn.Flush() == nil && conn.SetReadDeadline(time.Now().Add(bodyTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, r.Body, maxBatchBodyBytes) // whatever is left closes the connection
+	}
+}
+
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.limited.Read(p)
 	b.read += int64(n)

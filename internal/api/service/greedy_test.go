@@ -116,6 +116,15 @@ func TestStalledUploadsUseOnlyTheirCallersShare(t *testing.T) {
 	wantEqual(t, resp.StatusCode, http.StatusRequestEntityTooLarge)
 }
 
+func TestACallerThatSendsAllBeforeItReadsHearsItsRefusal(t *testing.T) {
+	l := startAlone(t)
+	conn := l.begin("expired", "POST /v1/write", "Content-Length: 60000000\r\n\r\n")
+	must[int](t)(conn.Write(make([]byte, 60_000_000)))
+	resp := must[*http.Response](t)(http.ReadResponse(bufio.NewReader(conn), nil))
+	defer resp.Body.Close()
+	wantEqual(t, resp.StatusCode, http.StatusUnauthorized)
+}
+
 func TestUnreadRepliesCostTheirCallerItsConnection(t *testing.T) {
 	slow.Test(t)
 	if testing.Short() {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	maxQueuedBytes = 64 << 10
 	// keptInputBytes is the largest buffer that a call reuses for its next message.
 	keptInputBytes = 256 << 10
+	// maxStandardMessageBytes is for gRPC's own services, health and reflection. Anybody may call them, and they keep a request while they wait.
+	maxStandardMessageBytes = 4 << 10
 )
 
 // Call is one call in progress: a grpc.ServerStream, and its own context. Unlike grpc-go's streams,
@@ -33,7 +36,8 @@ type Call struct {
 	fields []hpack.HeaderField
 	lazyContext
 	// refusal, if set, is the answer to a request that is not a proper call.
-	refusal *refusal
+	refusal         *refusal
+	maxMessageBytes int
 
 	// The connection's lock guards the rest. changed is signalled for all that the call can wait for.
 	changed sync.Cond
@@ -72,6 +76,9 @@ func newCall(conn *conn, f *request, length int64) *Call {
 	c := &Call{conn: conn, id: f.StreamID, fields: f.fields, credit: callWindowBytes, inputEnded: f.StreamEnded(), undelivered: length}
 	conn.hold(c.fieldBytes())
 	c.changed.L, c.header, c.queue = &conn.mu, c.firstHeader[:0], c.firstQueue[:0]
+	if c.maxMessageBytes = conn.server.config.MaxMessageBytes; strings.HasPrefix(c.field(":path"), "/grpc.") {
+		c.maxMessageBytes = min(c.maxMessageBytes, maxStandardMessageBytes)
+	}
 	var timeout time.Duration
 	if timeout, c.refusal = c.checkHeaders(); timeout != noTimeout {
 		c.deadline = time.Now().Add(timeout)
@@ -225,7 +232,7 @@ func (c *Call) missing() (int, error) {
 	if len(c.input) < prefixBytes {
 		return prefixBytes - len(c.input), nil
 	}
-	switch size, most := binary.BigEndian.Uint32(c.input[1:]), c.conn.server.config.MaxMessageBytes; {
+	switch size, most := binary.BigEndian.Uint32(c.input[1:]), c.maxMessageBytes; {
 	case c.input[0] != 0:
 		return 0, status.Error(codes.Unimplemented, "compressed messages are not supported")
 	case int64(size) > int64(most):
@@ -278,6 +285,8 @@ func (c *Call) next() ([]byte, error) {
 			data := c.input[:len(c.input)+missing]
 			if c.input = c.input[len(data):]; missing == 0 {
 				c.input = nil
+			} else if len(data) > keptInputBytes { // only the rest is counted, so it must not keep a large message's memory
+				c.input = slices.Clone(c.input)
 			}
 			c.decoding = true
 			c.conn.hold(-len(data))

@@ -157,7 +157,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The standby is down or over 10 s behind, so the loss of the region would lose more than that."}
       - alert: RecantDependsOnBackup
-        expr: sum by (job) (max_over_time(recant_archive_uncopied_bytes[5m])) > 0
+        # A node that is down, or still loading, has not said that it can do without.
+        expr: >-
+          sum by (job) (max_over_time(recant_archive_uncopied_bytes[5m])) > 0
+          or (sum by (job) (max_over_time(recant_archive_uncopied_bytes[7d])) > 0 and on (job) up == 0)
         labels: {severity: ticket}
         annotations: {summary: "Some history is only in the backup that the cluster was restored from. Keep that place, and see that the cluster has an archive."}
       - alert: RecantArchiveBehind

@@ -334,11 +334,16 @@ tests:
       - {series: 'recant_archive_uncopied_bytes{job="copying",instance="n1"}', values: '9e9-1e8x30'}
       - {series: 'recant_archive_uncopied_bytes{job="copying",instance="n2"}', values: '0x30'}
       - {series: 'recant_archive_uncopied_bytes{job="done",instance="n1"}', values: '9e9x10 0x20'}
+      - {series: 'up{job="done",instance="n1"}', values: '1x30'}
+      - {series: 'recant_archive_uncopied_bytes{job="silent",instance="n1"}', values: '9e9x10 stale'}
+      - {series: 'up{job="silent",instance="n1"}', values: '1x10 0x20'}
     alert_rule_test:
       - alertname: RecantDependsOnBackup
         eval_time: 25m
         exp_alerts:
           - exp_labels: {job: copying, severity: ticket}
+            exp_annotations: {summary: "Some history is only in the backup that the cluster was restored from. Keep that place, and see that the cluster has an archive."}
+          - exp_labels: {job: silent, severity: ticket}
             exp_annotations: {summary: "Some history is only in the backup that the cluster was restored from. Keep that place, and see that the cluster has an archive."}
   - interval: 1m
     input_series:

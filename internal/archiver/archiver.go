@@ -33,6 +33,7 @@ const (
 // Archiver works on all of a node's replicas, one at a time, so it holds at most two segments in memory, and its scrub and its copying from a backup each two more.
 type Archiver struct {
 	host     *replica.Host
+	archive  *archive.Archive
 	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
 	listed   *route.Method[*archiverpb.BundleKeys, *archiverpb.BundleNames]
 	marked   *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
@@ -41,7 +42,10 @@ type Archiver struct {
 
 	// Only the scrub uses these.
 	markerChecked time.Time
+	markerSought  string
 	markerError   error
+	// Only the copying of a restored history uses this. It is the last marker that was not in the backup's place.
+	outsideBackup string
 
 	mu       sync.Mutex
 	progress map[*replica.Replica]*progress
@@ -66,11 +70,12 @@ type progress struct {
 }
 
 // New registers its methods with the router.
-func New(rt *route.Router, host *replica.Host) *Archiver {
-	a := &Archiver{host: host, decisions: newDecisions(rt), progress: map[*replica.Replica]*progress{}}
+func New(rt *route.Router, host *replica.Host, places *archive.Archive) *Archiver {
+	a := &Archiver{host: host, archive: places, decisions: newDecisions(rt), progress: map[*replica.Replica]*progress{}}
 	a.readBack = route.Register(rt, "archiver.ReadBack", route.AnyReplica, a.serveReadBack)
 	a.listed = route.Register(rt, "archiver.Listed", route.Leader, serveListed)
 	a.marked = route.Register(rt, "archiver.Marked", route.AnyReplica, a.serveMarked)
+	archiverpb.RegisterAfarServer(host.Peers.Services(), afar{archiver: a})
 	return a
 }
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/internal/store/archive"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -44,8 +44,8 @@ func (a *Archiver) Report() (report Report) {
 		if err != nil {
 			failure = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
 		}
-		if uncopied, _ := store.Uncopied(r.Store()); uncopied > 0 && !layout.Node(a.host.Self).Standby {
-			report.Uncopied += uncopied/int64(layout.Replicas()) + 1
+		if uncopied, err := store.Uncopied(r.Store(), holdsIn(layout)); settings.Backup != "" && (uncopied > 0 || err != nil) && !layout.IsStandby(a.host.Self) {
+			report.Uncopied += shareOf(uncopied, layout, r.ID()) + 1
 		}
 		if r.LeadTerm() == 0 {
 			continue
@@ -67,8 +67,17 @@ func (a *Archiver) Report() (report Report) {
 	return report
 }
 
+// shareOf returns one replica's part of some restored bytes. The heirs of a split each list all of their ancestor's.
+func shareOf(bytes int64, layout *cluster.Layout, g cluster.GroupID) int64 {
+	if ancestors := layout.Ancestors(g); len(ancestors) > 0 {
+		first, last := layout.ShardRange(ancestors[len(ancestors)-1])
+		bytes = bytes * int64(layout.ShardCount(g)) / int64(last-first+1)
+	}
+	return bytes / int64(layout.Replicas())
+}
+
 // Register adds the metrics of the archiver, and of the node's reads from the archive.
-func (a *Archiver) Register(metrics prometheus.Registerer, reads *archive.Archive) {
+func (a *Archiver) Register(metrics prometheus.Registerer) {
 	gauge := func(name, help string, value func(Report) float64) {
 		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "recant", Name: name, Help: help}, func() float64 { return value(a.Report()) }))
 	}
@@ -85,6 +94,6 @@ func (a *Archiver) Register(metrics prometheus.Registerer, reads *archive.Archiv
 	counter := func(name, help string, value func() uint64) {
 		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "recant", Name: name, Help: help}, func() float64 { return float64(value()) }))
 	}
-	counter("archive_reads_total", "Requests for parts of bundles, made to answer questions about old history.", reads.Reads.Load)
-	counter("archive_read_failures_total", "Parts of bundles that could not be read, or were altered.", reads.Failures.Load)
+	counter("archive_reads_total", "Requests for parts of bundles, made to answer questions about old history.", a.archive.Reads.Load)
+	counter("archive_read_failures_total", "Parts of bundles that could not be read, or were altered.", a.archive.Failures.Load)
 }

@@ -20,9 +20,13 @@ const shortestBetweenPasses, longestBetweenPasses = 5 * time.Second, 30 * 24 * t
 // scrub goes on with the pass over the bundles of a group that this node leads.
 func (a *Archiver) scrub(ctx context.Context, job archive.Job, r *replica.Replica, p *progress) (more bool, _ error) {
 	if r.LeadTerm() == 0 {
-		return false, nil
+		return false, a.checkMarker(ctx, job, r)
 	}
-	if uncopied, err := store.Uncopied(r.Store()); err != nil || uncopied > 0 && !a.host.Layout().Archive.Off { // the copying reads them all
+	layout := a.host.Layout()
+	a.mu.Lock()
+	copies := !layout.Archive.Off && p.copyError == nil
+	a.mu.Unlock()
+	if uncopied, err := store.Uncopied(r.Store(), holdsIn(layout)); err != nil || uncopied > 0 && copies { // the copying reads them all
 		return false, err
 	}
 	if time.Since(p.rechecked) >= a.pause() {
@@ -67,13 +71,15 @@ func serveListed(_ context.Context, r *replica.Replica, req *archiverpb.BundleKe
 	return &archiverpb.BundleNames{Names: names}, err
 }
 
-// checkMarker looks once in a round for the whole node. Otherwise a lost marker would show only when history next has to leave.
+// checkMarker looks once in a round for the whole node. Otherwise a lost marker would show only when history next has to leave,
+// and a follower or a mirror that cannot see the archive would read from a backup's place, or fail, only once it leads.
 func (a *Archiver) checkMarker(ctx context.Context, job archive.Job, r *replica.Replica) error {
-	if a.host.Layout().Archive.Off {
+	settings := a.host.Layout().Archive
+	if settings.Off {
 		return nil
 	}
-	if time.Since(a.markerChecked) >= a.pause() {
-		a.markerError, a.markerChecked = r.Store().CheckArchiveMarker(ctx, job), time.Now()
+	if time.Since(a.markerChecked) >= a.pause() || a.markerSought != settings.Marker {
+		a.markerError, a.markerChecked, a.markerSought = r.Store().CheckArchiveMarker(ctx, job), time.Now(), settings.Marker
 	}
 	return a.markerError
 }

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
 	"github.com/harbor-mutual/recant/internal/control"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store/archive"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -47,18 +49,39 @@ func adviseOnArchive(nodes []*recantpb.NodeStatus) (advice []string) {
 	return advice
 }
 
-// adviseOnBackup says that the cluster depends on the place that it was restored from, for as long as it does.
-func adviseOnBackup(settings cluster.Archive, nodes []*recantpb.NodeStatus) []string {
-	var uncopied uint64
-	for _, n := range nodes {
-		uncopied += n.UncopiedBytes
-	}
-	if uncopied == 0 {
+// adviseOnBackup says that the cluster depends on the place that it was restored from, unless every node and group has said otherwise.
+func adviseOnBackup(layout *cluster.Layout, reports []*wire.NodeReport, status *recantpb.StatusResponse) []string {
+	settings := layout.Archive
+	if settings.Backup == "" {
 		return nil
 	}
-	next := "It is being copied to " + settings.Locations[0] + "."
-	if settings.Off {
-		next = "To have it copied, run: recant cluster set --archive PLACE"
+	var uncopied uint64
+	var doubts, silent []string
+	for _, n := range layout.Members() {
+		report := reports[n.ID-1]
+		// One with an older layout may speak of another archive.
+		if uncopied += report.GetNode().GetUncopiedBytes(); !report.GetNode().GetUp() || report.GetLayoutVersion() < layout.Version {
+			silent = append(silent, n.Name)
+		}
 	}
-	return []string{fmt.Sprintf("The cluster depends on the backup at %s, which alone has about %d MiB of its history. Keep that place. %s", settings.Backup, uncopied>>20+1, next)}
+	if uncopied > 0 {
+		next := "It is being copied to " + settings.Locations[0] + ", and read back."
+		if settings.Off {
+			next = "To have it copied, run: recant cluster set --archive PLACE"
+		}
+		return []string{fmt.Sprintf("The cluster depends on the backup at %s, which may alone have about %d MiB of its history. Keep that place. %s", settings.Backup, uncopied>>20+1, next)}
+	}
+	if len(silent) > 0 {
+		doubts = append(doubts, "there is no fresh word from "+listOf(silent))
+	}
+	if status.ShardsAvailable < status.Shards {
+		doubts = append(doubts, "some shards have no leader")
+	}
+	if len(adviseOnArchive(status.Nodes)) > 0 {
+		doubts = append(doubts, "the archive has a problem")
+	}
+	if len(doubts) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("If you still have the backup at %s, keep it for now: %s.", settings.Backup, strings.Join(doubts, "; "))}
 }

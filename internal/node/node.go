@@ -217,8 +217,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		return err
 	}
 	n.router, n.metrics = route.New(n.host, n.DirectUpTo), newRegistry(n.host)
-	n.archiver = archiver.New(n.router, n.host)
-	n.archiver.Register(n.metrics, n.Store.Archive)
+	n.archiver = archiver.New(n.router, n.host, n.Store.Archive)
+	n.archiver.Register(n.metrics)
 	n.watch = evidence.NewWatch(n.router, n.host, n.FS.PathJoin(n.Dir, divergedDir), n.metrics)
 	signer, err := evidence.NewSigner(n.identity)
 	if err != nil {

@@ -45,6 +45,7 @@ type reporter struct {
 // Report implements wire.NodesServer.
 func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.NodeReport, error) {
 	h := s.host
+	layout := h.Layout() // first, so that the rest goes by this one or a later
 	status := &recantpb.NodeStatus{
 		Up: !h.DiskHangs(), ClockOffsetMs: h.Peers.WallOffset().Seconds() * 1000, StoredBytes: h.Store.StoredBytes(),
 		CpuS: s.cpuTime().Seconds(), Elections: h.Elections(),
@@ -59,7 +60,6 @@ func (s reporter) Report(ctx context.Context, _ *recantpb.StatusRequest) (*wire.
 	if err := h.Clock.Ready(); err != nil {
 		status.WaitingForTime = recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message
 	}
-	layout := h.Layout()
 	report := &wire.NodeReport{Node: status, LayoutVersion: layout.Version, LayoutBranches: layout.Branches, Replicas: map[uint32]*recantpb.ReplicaStatus{}}
 	report.HasSalvage, report.Standby = s.hasSalvage(), s.standby.Status()
 	report.SplitShortfallBytes = h.SplitShortfall()
@@ -171,7 +171,7 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 		status.Nodes = append(status.Nodes, node)
 	}
 	status.Advice = slices.Concat(adviseOnRecovery(status), adviseOnReturns(status), adviseOnAbsence(status), adviseOnHealing(status.Groups),
-		adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes), adviseOnBackup(layout.Archive, status.Nodes))
+		adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes), adviseOnBackup(layout, reports, status))
 	return status
 }
 

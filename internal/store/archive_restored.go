@@ -4,6 +4,7 @@ package store
 // locations and is never written to. Its leader copies them to the cluster's own archive.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -11,13 +12,25 @@ import (
 	"github.com/harbor-mutual/recant/internal/store/codec"
 )
 
+// CopyScope says for whom bundles count as copied. It is zero in a row from before format 6.
+type CopyScope struct {
+	// Marker is that of the archive from which they were read back.
+	Marker string
+	// Nodes is how many the cluster had ever had when the copying began. Each region that had one of them has read them back.
+	Nodes int
+}
+
 // restoredBundles is the restoredRow.
 type restoredBundles struct {
 	counts SegmentCounts
+	scope  CopyScope
 	// All those below the key from have been copied. left is the size of the rest.
 	from string
 	left int64
 }
+
+// scopeFollows begins no bundle's key.
+const scopeFollows = 0
 
 func (r restoredBundles) has(b Bundle) bool { return b.Number < r.counts[b.column] }
 
@@ -25,7 +38,10 @@ func (r restoredBundles) encode() (row []byte) {
 	for _, count := range r.counts {
 		row = codec.AppendUvarints(row, uint64(count))
 	}
-	return append(codec.AppendUvarints(row, uint64(r.left)), r.from...)
+	if row = codec.AppendUvarints(row, uint64(r.left)); r.scope != (CopyScope{}) {
+		row = codec.AppendBytes(codec.AppendUvarints(append(row, scopeFollows), uint64(r.scope.Nodes)), r.scope.Marker)
+	}
+	return append(row, r.from...)
 }
 
 func readRestored(g *Group) (restored restoredBundles, _ error) {
@@ -37,35 +53,67 @@ func readRestored(g *Group) (restored restoredBundles, _ error) {
 	for i := range restored.counts {
 		restored.counts[i] = int(r.Uvarint())
 	}
-	if restored.left, restored.from = int64(r.Uvarint()), string(r.Rest()); r.Failed() {
+	restored.left = int64(r.Uvarint())
+	rest, failed := r.Rest(), r.Failed()
+	if len(rest) > 0 && rest[0] == scopeFollows {
+		r = codec.NewReader(rest[1:])
+		restored.scope = CopyScope{Nodes: int(r.Uvarint()), Marker: string(r.Bytes())}
+		rest = r.Rest()
+	}
+	if restored.from = string(rest); failed || r.Failed() {
 		return restored, codec.Damaged("the row of restored bundles is malformed")
 	}
 	return restored, nil
 }
 
-// Uncopied returns the size of the history that a group is not known to have outside the place of the backup that it was restored from.
-func Uncopied(g *Group) (bytes int64, _ error) {
+// Uncopied returns about the size of the history that a group is not known to have outside the place of the backup that it was
+// restored from. It is above zero if there is any. holds says whether what was copied in a scope still counts.
+func Uncopied(g *Group, holds func(CopyScope) bool) (bytes int64, _ error) {
 	restored, err := readRestored(g)
+	if restored.counts != (SegmentCounts{}) && !holds(restored.scope) {
+		return max(restored.left, 1), err
+	}
 	return restored.left, err
 }
 
+// CopyTerms say when a restored bundle counts as copied.
+type CopyTerms struct {
+	// The copying begins again in Scope, unless the scope that it has Holds.
+	Scope CopyScope
+	Holds func(CopyScope) bool
+	// Confirm fails unless the others too can have a bundle that this node has read back from a place.
+	Confirm func(archive.Present, Bundle) error
+}
+
 // CopyRestored copies the next few of those bundles. Even with an error, it returns what is to be recorded. Done says that this
-// ends the copying. A bundle that cannot be had keeps it from ending, but holds up no other.
-func (a *Archiving) CopyRestored(ctx context.Context, job archive.Job) (f *ArchiveFindings, done bool, _ error) {
+// ends the copying. A bundle that cannot be had or confirmed keeps it from ending, but holds up the copying of no other.
+func (a *Archiving) CopyRestored(ctx context.Context, job archive.Job, terms CopyTerms) (f *ArchiveFindings, done bool, _ error) {
 	f = &ArchiveFindings{}
 	restored, err := readRestored(a.group)
-	if err != nil || restored.left == 0 {
+	if err != nil || restored.counts == (SegmentCounts{}) {
 		return f, false, err
+	}
+	if !terms.Holds(restored.scope) {
+		a.copiedAhead = ""
+		return f, false, a.beginCopying(job, restoredBundles{counts: restored.counts, scope: terms.Scope}, f)
+	}
+	if restored.left == 0 {
+		return f, false, nil
 	}
 	to, err := a.archive.Present(ctx, job)
 	if err != nil {
 		return f, false, err
+	} else if to.Marker != cmp.Or(restored.scope.Marker, to.Marker) {
+		return f, false, ErrArchiveSetAnew
 	}
 	was := restored
 	bundles, err := a.group.bundlesFrom(restored.from, segmentsPerCall)
 	for _, b := range bundles {
 		if restored.has(b) {
-			if err = to.Bring(ctx, job, b.Bundle); err != nil {
+			if err = to.Bring(ctx, job, b.Bundle); err == nil {
+				err = terms.Confirm(to, b)
+			}
+			if err != nil {
 				a.copiedAhead = max(a.copiedAhead, b.key()+"\x00")
 				f.More = a.copyAhead(ctx, job, to, restored)
 				break
@@ -78,6 +126,25 @@ func (a *Archiving) CopyRestored(ctx context.Context, job archive.Job) (f *Archi
 		f.More, f.rows = true, []Row{{restoredRow, restored.encode()}}
 	}
 	return f, restored.left == 0, err
+}
+
+// beginCopying gives f a row in which all the restored bundles are left.
+func (a *Archiving) beginCopying(job archive.Job, restored restoredBundles, f *ArchiveFindings) error {
+	for from := ""; ; {
+		bundles, err := a.group.bundlesFrom(from, PrefetchBatch)
+		if err := cmp.Or(err, job.Step()); err != nil {
+			return err
+		}
+		if len(bundles) == 0 {
+			f.More, f.rows = true, []Row{{restoredRow, restored.encode()}}
+			return nil
+		}
+		for _, b := range bundles {
+			if from = b.key() + "\x00"; restored.has(b) {
+				restored.left += b.Bytes()
+			}
+		}
+	}
 }
 
 // copyAhead goes on past a bundle that has failed, and reports whether there may be more. What it copies is found there later.

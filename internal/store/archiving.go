@@ -105,11 +105,14 @@ func (a *Archiving) Upload(ctx context.Context, job archive.Job, before hlc.Time
 	return bundles, err
 }
 
+// ErrArchiveSetAnew ends work that was begun for another marker.
+var ErrArchiveSetAnew = errors.New("the archive has just been set anew")
+
 // present returns the place to which the readings so far belong.
 func (a *Archiving) present(ctx context.Context, job archive.Job) (archive.Present, error) {
 	p, err := a.archive.Present(ctx, job)
 	if err == nil && p.Marker != a.marker {
-		err = errors.New("the archive has just been set anew")
+		err = ErrArchiveSetAnew
 	}
 	return p, err
 }

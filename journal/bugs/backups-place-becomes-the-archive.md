@@ -5,5 +5,5 @@
 - **Cause:** Only the two names were compared. The copying found each bundle already in the archive, and so copied none.
 - **Fix:** The node that writes the archive's marker also looks for it in the backup's place, and refuses the archive if it is there. That marker stays behind, and no backup reads it. Resolving the paths would have missed a second mount.
 - **Inside the place:** `s3://bucket/harbor/archive` was still accepted beside a backup in `s3://bucket/harbor`, and would have been deleted with it. Now the cleaned names are compared as folders, and again with their links followed.
-- **Left:** A folder inside a second mount of the place is accepted.
+- **Later:** A folder inside [a second mount](archive-in-second-mount-goes-with-backup.md) of the place was still accepted.
 - **Test:** `TestTheBackupsPlaceIsNoArchiveUnderAnyName` and `TestNoArchiveLiesInsideTheBackupsPlace`, in internal/store/archive.

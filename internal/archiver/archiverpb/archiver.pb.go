@@ -201,6 +201,59 @@ func (x *BundleNames) GetNames() []string {
 	return nil
 }
 
+type BundleRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Marker string                 `protobuf:"bytes,1,opt,name=marker,proto3" json:"marker,omitempty"`
+	// Its description.
+	Bundle        []byte `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BundleRequest) Reset() {
+	*x = BundleRequest{}
+	mi := &file_internal_archiver_archiverpb_archiver_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleRequest) ProtoMessage() {}
+
+func (x *BundleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_archiver_archiverpb_archiver_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleRequest.ProtoReflect.Descriptor instead.
+func (*BundleRequest) Descriptor() ([]byte, []int) {
+	return file_internal_archiver_archiverpb_archiver_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BundleRequest) GetMarker() string {
+	if x != nil {
+		return x.Marker
+	}
+	return ""
+}
+
+func (x *BundleRequest) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 var File_internal_archiver_archiverpb_archiver_proto protoreflect.FileDescriptor
 
 const file_internal_archiver_archiverpb_archiver_proto_rawDesc = "" +
@@ -214,7 +267,13 @@ const file_internal_archiver_archiverpb_archiver_proto_rawDesc = "" +
 	"BundleKeys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"#\n" +
 	"\vBundleNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05namesB>Z<github.com/harbor-mutual/recant/internal/archiver/archiverpbb\x06proto3"
+	"\x05names\x18\x01 \x03(\tR\x05names\"?\n" +
+	"\rBundleRequest\x12\x16\n" +
+	"\x06marker\x18\x01 \x01(\tR\x06marker\x12\x16\n" +
+	"\x06bundle\x18\x02 \x01(\fR\x06bundle2O\n" +
+	"\x04Afar\x12G\n" +
+	"\n" +
+	"ReadBundle\x12\x1e.recant.archiver.BundleRequest\x1a\x19.recant.archiver.ReadBackB>Z<github.com/harbor-mutual/recant/internal/archiver/archiverpbb\x06proto3"
 
 var (
 	file_internal_archiver_archiverpb_archiver_proto_rawDescOnce sync.Once
@@ -228,16 +287,19 @@ func file_internal_archiver_archiverpb_archiver_proto_rawDescGZIP() []byte {
 	return file_internal_archiver_archiverpb_archiver_proto_rawDescData
 }
 
-var file_internal_archiver_archiverpb_archiver_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_archiver_archiverpb_archiver_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_archiver_archiverpb_archiver_proto_goTypes = []any{
 	(*ReadBackRequest)(nil), // 0: recant.archiver.ReadBackRequest
 	(*ReadBack)(nil),        // 1: recant.archiver.ReadBack
 	(*BundleKeys)(nil),      // 2: recant.archiver.BundleKeys
 	(*BundleNames)(nil),     // 3: recant.archiver.BundleNames
+	(*BundleRequest)(nil),   // 4: recant.archiver.BundleRequest
 }
 var file_internal_archiver_archiverpb_archiver_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
+	4, // 0: recant.archiver.Afar.ReadBundle:input_type -> recant.archiver.BundleRequest
+	1, // 1: recant.archiver.Afar.ReadBundle:output_type -> recant.archiver.ReadBack
+	1, // [1:2] is the sub-list for method output_type
+	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -254,9 +316,9 @@ func file_internal_archiver_archiverpb_archiver_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_archiver_archiverpb_archiver_proto_rawDesc), len(file_internal_archiver_archiverpb_archiver_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_internal_archiver_archiverpb_archiver_proto_goTypes,
 		DependencyIndexes: file_internal_archiver_archiverpb_archiver_proto_depIdxs,

@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,6 +129,8 @@ type Job struct {
 	// Step is called between pieces of work, and Pause before a wait for the archive.
 	Step  func() error
 	Pause func()
+	// Awaited says that a caller waits for the work, so that a download gives up as soon as any read would.
+	Awaited bool
 }
 
 // Present is the location to which bundles go. It is had only by a node that has just seen the marker there, so
@@ -250,7 +251,11 @@ func (a *Archive) answers(ctx context.Context) bool {
 // getFrom takes the bundle only from beside the object witness, unless that is empty.
 func (a *Archive) getFrom(ctx context.Context, job Job, location, witness string, b Bundle) ([]byte, error) {
 	job.Pause()
-	object, err := request(ctx, a, location, wholePatience, func(ctx context.Context, s watched) ([]byte, error) {
+	patience := wholePatience
+	if job.Awaited {
+		patience = readPatience
+	}
+	object, err := request(ctx, a, location, patience, func(ctx context.Context, s watched) ([]byte, error) {
 		data := bytes.NewBuffer(make([]byte, 0, b.Bytes()))
 		err := s.readBeside(ctx, witness, b.Name(), b.Bytes(), data)
 		return data.Bytes(), err
@@ -289,22 +294,9 @@ func (a *Archive) Mark(ctx context.Context, location string) (marker string, _ e
 	if err != nil {
 		return "", recantpb.Invalidf("the archive at %s cannot be used: %s", location, recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message)
 	}
-	// A link or a second mount gives the backup's place another name. Every bundle would then seem to have been copied.
-	if settings.Backup != "" && (Present{p.Marker, a, settings.Backup}).findMarker(ctx) == nil {
+	// A place that does not answer may have been retired. The copying looks again, and cannot end until it knows.
+	if inside, _ := p.insideBackup(ctx, readPatience); inside {
 		return "", settings.CheckWritable(settings.Backup)
 	}
-	if err := (cluster.Archive{Backup: withoutLinks(settings.Backup)}).CheckWritable(withoutLinks(location)); err != nil {
-		return "", err
-	}
 	return p.Marker, nil
-}
-
-// withoutLinks follows the links in a folder's path, if it can.
-func withoutLinks(location string) string {
-	if filepath.IsAbs(location) {
-		if resolved, err := filepath.EvalSymlinks(location); err == nil {
-			return resolved
-		}
-	}
-	return location
 }

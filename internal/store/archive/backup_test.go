@@ -66,3 +66,18 @@ func TestNoArchiveLiesInsideTheBackupsPlace(t *testing.T) {
 		a.Close()
 	}
 }
+
+// A second mount gives a folder a name that no link leads from.
+func TestNoArchiveLiesInsideASecondMountOfTheBackupsPlace(t *testing.T) {
+	place := t.TempDir()
+	a := archive.New(archive.Options{
+		Settings: func() cluster.Archive { return cluster.RestoredFrom(place) },
+		Open: func(location string) (shelf.Shelf, error) {
+			return shelf.Open(strings.Replace(location, "/second-mount", place, 1), shelf.S3Config{})
+		},
+	})
+	defer a.Close()
+	if _, err := a.Mark(t.Context(), "/second-mount/old/archive"); err == nil || !strings.Contains(err.Error(), "a place of its own") {
+		t.Error(err)
+	}
+}

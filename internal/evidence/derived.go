@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/store"
-	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // The kinds of alteration in the files that a replica derives from its history, and reads in place of it.
@@ -18,21 +18,18 @@ const (
 	IndexDiffers = "index_of_reads"
 )
 
-// serveDerived is one long call, as it sorts what all the kits claim so that it reads history once.
+// serveDerived is one long call, as it sorts what all the kits claim so that it reads history once. It answers from the notes, so
+// with what earlier calls found too.
 func (n *Notary) serveDerived(ctx context.Context, r *replica.Replica, req *evidencepb.DerivedRequest) (*evidencepb.Forgeries, error) {
 	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
 	defer job.Pause()
-	found, err := store.FindForgeries(r.Store(), func() error { return job.Step(ctx) })
-	reply := &evidencepb.Forgeries{}
-	add := func(kind string, span store.Range) {
-		if span.UpTo != 0 {
-			reply.Found = append(reply.Found, &recantpb.Alteration{Kind: kind, After: uint64(span.After), UpTo: uint64(span.UpTo)})
-			err = nil // the files are gone, so a repeat would pass
-		}
+	notes, shards := forgeryNotes{n.watch.host.WAL.FS, n.watch.keepIn}, n.router.Layout().RangeOf(r.ID()).Span()
+	_, err := store.FindForgeries(r.Store(), notes.keeper(shards, n.router.Clock().Now()), func() error { return job.Step(ctx) })
+	found, readErr := notes.about(shards)
+	if len(found) > 0 { // an error would hide them
+		return &evidencepb.Forgeries{Found: found}, nil
 	}
-	add(LiveDiffers, found.Live)
-	add(IndexDiffers, found.Index)
-	return reply, err
+	return &evidencepb.Forgeries{}, cmp.Or(err, readErr)
 }
 
 // checkDerived has a group's replicas compare those files with their history, but for the ones that are already reported.

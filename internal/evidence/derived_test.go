@@ -1,6 +1,8 @@
 package evidence_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -46,6 +48,13 @@ func TestVerifyNamesAReplicaWithAForgedLiveState(t *testing.T) {
 	if v := h.verify(checkpoint); v.Intact || len(v.Alterations) != 1 || !proto.Equal(v.Alterations[0], want) {
 		t.Fatalf("with a forged kit: %v", v)
 	}
+	// The caller may never have read that.
+	h.Restart(0)
+	h.AwaitReady(0)
+	if v := h.verify(checkpoint); v.Intact || len(v.Alterations) != 1 || !proto.Equal(v.Alterations[0], want) || value() != premium(0) {
+		t.Fatalf("the next time the record reads %s, and verify says %v", value(), v)
+	}
+	must(0, os.RemoveAll(filepath.Join(h.NodeDir(0), "data", "diverged")))
 	if v := h.verify(checkpoint); !v.Intact || value() != premium(0) {
 		t.Errorf("afterwards the record reads %s, and verify says %v", value(), v)
 	}

@@ -17,7 +17,7 @@ import (
 
 func requireNoForgery(t testing.TB, g *Group) {
 	t.Helper()
-	same(t, "the forgeries", must(FindForgeries(g, noStep))(t), Forgeries{})
+	same(t, "the forgeries", must(FindForgeries(g, noKeep, noStep))(t), Forgeries{})
 }
 
 // kitsOf returns a group's kits, and their versions in order.
@@ -64,7 +64,7 @@ func TestAForgedLivePartIsFoundAndChangesNoMoreValues(t *testing.T) {
 		g.store.values.forget()
 		same(t, where+": the value at first", string(must(g.Record("k", hlc.Max))(t).Value), reads) // so the caches have it
 
-		same(t, where+": the forgeries", must(FindForgeries(g, noStep))(t), Forgeries{Live: Range{at - 1, at}})
+		same(t, where+": the forgeries", must(FindForgeries(g, noKeep, noStep))(t), Forgeries{Live: Range{at - 1, at}})
 		same(t, where+": the value", string(must(g.Record("k", hlc.Max))(t).Value), "000100")
 		requireNoForgery(t, g)
 	}
@@ -83,7 +83,7 @@ func TestAnyWrongByteOfAKitOfArchivedHistoryIsFound(t *testing.T) {
 		forged := kit{encoded: slices.Clone(kits[version])}
 		forged.encoded[i] ^= 1 << (i % 8)
 		check(t, plantKit(t, m.Group, version, floor, forged.encoded).Finish(floor, m.proof))
-		if must(FindForgeries(m.Group, noStep))(t).Live.UpTo == version {
+		if must(FindForgeries(m.Group, noKeep, noStep))(t).Live.UpTo == version {
 			found++
 		} else if forged.decode(version) {
 			t.Fatalf("a kit that is altered at byte %d of %d is read, and passes", i, len(forged.encoded))
@@ -110,7 +110,7 @@ func TestABadBlockHidesNoForgedKit(t *testing.T) {
 	must(file.WriteAt([]byte("junk"), 0))(t)
 	check(t, file.Close())
 
-	must(FindForgeries(g, noStep))(t)
+	must(FindForgeries(g, noKeep, noStep))(t)
 	same(t, "the forged kit is read", len(g.withoutKits([]hlc.Timestamp{last})) == 0, false)
 }
 
@@ -149,7 +149,7 @@ func TestAForgedIndexPartIsFoundWhicheverPageIsWrong(t *testing.T) {
 			}
 			check(t, durable.Write(fs, path, forged))
 			g.index.Recheck()
-			if must(FindForgeries(g, noStep))(t).Index.UpTo != 0 {
+			if must(FindForgeries(g, noKeep, noStep))(t).Index.UpTo != 0 {
 				found++
 			}
 			if slices.Contains(indexFiles(g), path) { // the byte means nothing
@@ -163,3 +163,5 @@ func TestAForgedIndexPartIsFoundWhicheverPageIsWrong(t *testing.T) {
 		t.Error("most should be, and the rest be unreadable")
 	}
 }
+
+func noKeep(Forgeries) error { return nil }

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/store/index"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -27,17 +28,18 @@ func (r Range) with(other Range) Range {
 	return Range{min(r.After, other.After), max(r.UpTo, other.UpTo)}
 }
 
-// FindForgeries compares a replica's live state and index of reads with its history. It deletes each file that
-// differs or is bad, to be built again. It calls step between small pieces of work. Even with an error, it returns what it has found.
-func FindForgeries(g *Group, step func() error) (found Forgeries, err error) {
+// FindForgeries compares a replica's live state and index of reads with its history. It deletes each file that differs or is bad,
+// to be built again, but one that differs only once keep has taken all that has been found. It calls step between small pieces of work.
+func FindForgeries(g *Group, keep func(Forgeries) error, step func() error) (found Forgeries, err error) {
+	add := func(to *Range, forged Range) error {
+		*to = to.with(forged)
+		return keep(found)
+	}
 	kits := kitCheck{kitScrub: &kitScrub{group: g, span: Range{UpTo: hlc.Max}, seed: maphash.MakeSeed(), reader: g.borrowReader(), step: g.interruptible(step)}}
 	defer kits.reader.giveBack()
-	if err, found.Live = kits.run(), kits.forged; err == nil {
-		forged, checkErr := g.index.Check(step)
-		for _, r := range forged {
-			found.Index = found.Index.with(Range(r))
-		}
-		err = checkErr
+	kits.forged = func(r Range) error { return add(&found.Live, r) }
+	if err = kits.run(); err == nil {
+		err = g.index.Check(func(r index.Range) error { return add(&found.Index, Range(r)) }, step)
 	}
 	if found != (Forgeries{}) {
 		g.store.opts.Log.Error("derived files disagreed with history, and will be built again; answers from this node may have been wrong",
@@ -48,7 +50,7 @@ func FindForgeries(g *Group, step func() error) (found Forgeries, err error) {
 
 type kitCheck struct {
 	*kitScrub
-	forged Range
+	forged func(Range) error
 	// condemned says that the caches may have something from a file that is read no more.
 	condemned bool
 }
@@ -121,7 +123,9 @@ func (c *kitCheck) confirm(claims []claim) error {
 			c.addFacts(facts, one.column(), one.version(), record)
 		}
 		if errors.Is(err, ErrNoVersion) || err == nil && !facts[one.fact()] {
-			c.forged, err = c.forged.with(Range{one.by() - 1, one.by()}), c.condemn(one.by())
+			if err = c.forged(Range{one.by() - 1, one.by()}); err == nil {
+				err = c.condemn(one.by())
+			}
 		}
 		if err := cmp.Or(err, c.step()); err != nil {
 			return err

@@ -201,7 +201,7 @@ func TestIndexGivesTheSameAnswersWhateverBecomesOfItsFiles(t *testing.T) {
 			default:
 				d.checkReaders(t, g)
 				d.checkCounts(t, g)
-				same(t, "the forged index", must(g.index.Check(noStep))(t), nil)
+				check(t, g.index.Check(func(r index.Range) error { return fmt.Errorf("the index of %v is forged", r) }, noStep))
 			}
 			same(t, "the group is damaged", g.Damaged(), false)
 		}

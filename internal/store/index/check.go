@@ -17,29 +17,31 @@ import (
 var errForged = errors.New("an index file disagrees with history")
 
 // Check compares every part that is in a file with its history, which it reads once. It deletes those that
-// differ or cannot be read, and returns the ranges of the former.
-func (x *Index) Check(pace func() error) (forged []Range, _ error) {
+// differ or cannot be read, and first gives forged the range of each of the former.
+func (x *Index) Check(forged func(Range) error, pace func() error) error {
 	for after := hlc.Timestamp(0); ; {
 		list, err := x.load()
 		if err != nil {
-			return forged, err
+			return err
 		}
 		i := slices.IndexFunc(list.parts, func(p *part) bool { return p.inFile() && p.UpTo > after })
 		if i < 0 {
-			return forged, nil
+			return nil
 		}
 		p := list.parts[i]
 		switch err = x.checkPart(p, pace); {
 		case errors.Is(err, errBadPart) && !slices.Contains(x.list.Load().parts, p):
 			continue // whatever has taken its place is next
 		case errors.Is(err, errForged):
-			forged = append(forged, p.Range)
+			if err := forged(p.Range); err != nil {
+				return err
+			}
 			fallthrough
 		case errors.Is(err, errBadPart):
 			err = x.condemn(p, err)
 		}
 		if after = p.UpTo; err != nil {
-			return forged, err
+			return err
 		}
 	}
 }

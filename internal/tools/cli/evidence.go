@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -127,6 +128,11 @@ func (a *app) printVerification(v *recantpb.Verification) {
 			rows = append(rows, []string{alt.Node, alt.Shards, alt.Kind, version, cmp.Or(alt.Key, "-"), cmp.Or(alt.Actor, "-"), fmt.Sprint(alt.LaterSpans)})
 		}
 		a.printTable(rows)
+		if slices.ContainsFunc(v.Alterations, func(alt *recantpb.Alteration) bool {
+			return alt.Kind == evidence.LiveDiffers || alt.Kind == evidence.IndexDiffers
+		}) {
+			a.printf("Those nodes' answers may have been wrong. This is reported until you delete its note from the node's data/diverged.\n")
+		}
 	} else {
 		a.printf("Incomplete: %s matched, but not all could be checked.\n", counted(v.ReplicasChecked, "replica"))
 	}

@@ -3,11 +3,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
@@ -49,7 +54,7 @@ func (a *app) checkLoss(ctx context.Context, b *backup.Backup, dir string, rehea
 	return nil
 }
 
-// askOldCluster says what the backup lacks, if the environment names its cluster and that has moved on. Otherwise it returns "".
+// askOldCluster says what the backup lacks, if the environment names its cluster and that has moved on, or runs and does not say. Otherwise it returns "".
 // current says that the cluster has answered, and has taken nothing since.
 func (a *app) askOldCluster(ctx context.Context, b *backup.Backup) (lacks string, current bool) {
 	if os.Getenv("RECANT_ADDR") == "" && os.Getenv("RECANT_DIR") == "" {
@@ -59,14 +64,19 @@ func (a *app) askOldCluster(ctx context.Context, b *backup.Backup) (lacks string
 	defer giveUp()
 	unanswered := time.AfterFunc(oldClusterPatience, giveUp)
 	var lack backup.Lack
+	var answered bool
 	err := target{retryFor: oldClusterPatience}.call(asking, func(ctx context.Context, c *client.Client, _ []string) (err error) {
-		lack, err = b.Lacks(ctx, c, func() { unanswered.Stop() })
+		lack, err = b.Lacks(ctx, c, func() { answered = true; unanswered.Stop() })
 		return err
 	}, nil)
-	if err != nil && !errors.Is(err, backup.ErrOtherCluster) {
+	unknown := err != nil && !errors.Is(err, backup.ErrOtherCluster)
+	if unknown {
 		a.notef("The old cluster could not be asked what came after the backup: %s", err.Error())
 	}
 	if lack.Changes+lack.SystemChanges == 0 {
+		if unknown && (answered || oldClusterListens(ctx)) {
+			return fmt.Sprintf("the old cluster still runs, at least in part, and may have changes that backup %s lacks, which a recovery or a takeover might keep", b.Cut()), false
+		}
 		return "", err == nil
 	}
 	text := fmt.Sprintf("since backup %s the old cluster has taken %s to records", b.Cut(), counted(lack.Changes, "change"))
@@ -74,4 +84,30 @@ func (a *app) askOldCluster(ctx context.Context, b *backup.Backup) (lacks string
 		text += fmt.Sprintf(", and %d to its own (%s)", lack.SystemChanges, strings.Join(lack.SystemKeys, ", "))
 	}
 	return text, false
+}
+
+// oldClusterListens tells a cluster that is gone from one that refuses the token, hangs, is fenced or stands by.
+func oldClusterListens(ctx context.Context) bool {
+	var addrs []string
+	if list := (target{}).addrList(); list != "" {
+		addrs = strings.Split(list, ",")
+	} else if config, err := (target{}).config(ctx); err == nil {
+		addrs = config.Addrs
+	}
+	var heard atomic.Bool
+	var dials sync.WaitGroup
+	for _, addr := range addrs {
+		addr = strings.TrimSpace(addr)
+		if base, err := url.Parse(addr); err == nil && base.Host != "" {
+			addr = net.JoinHostPort(base.Hostname(), cmp.Or(base.Port(), base.Scheme))
+		}
+		dials.Go(func() {
+			if conn, err := (&net.Dialer{Timeout: oldClusterPatience}).DialContext(ctx, "tcp", addr); err == nil {
+				heard.Store(true)
+				conn.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return heard.Load()
 }

@@ -39,6 +39,7 @@ type Images struct {
 	host        *replica.Host
 	notary      *evidence.Notary
 	begin, page *route.Method[*sourcepb.ImagePosition, *sourcepb.ImagePage]
+	witness     *route.Method[*sourcepb.ImageQuestion, *sourcepb.ImageAnswer]
 
 	mu sync.Mutex
 	// making is in order of last use.
@@ -69,6 +70,7 @@ func NewImages(rt *route.Router, host *replica.Host, notary *evidence.Notary) *I
 	s := &Images{router: rt, host: host, notary: notary}
 	s.begin = route.Register(rt, "backup.BeginImage", route.OtherReplica, s.serveBegin)
 	s.page = route.Register(rt, "backup.ImagePage", route.AnyReplica, s.servePage)
+	s.witness = route.Register(rt, "backup.WitnessImage", route.AnyReplica, s.serveWitness)
 	return s
 }
 
@@ -94,7 +96,7 @@ func (s *Images) ReadBackupImage(ctx context.Context, req *recantpb.ReadBackupIm
 	var reply *sourcepb.ImagePage
 	var err error
 	switch text, _ := base64.RawURLEncoding.DecodeString(req.Cursor); { // a part of one names no image
-	case !layout.Has(format.Images):
+	case !layout.Has(format.WitnessedImages):
 		return nil, recantpb.Invalidf("a backup can have images once the upgrade has been finalized")
 	case req.Cursor == "":
 		reply, err = s.beginImage(ctx, layout, at)
@@ -162,16 +164,21 @@ func (s *Images) serveBegin(ctx context.Context, r *replica.Replica, at *sourcep
 	}
 	s.workers.Go(func() {
 		defer close(m.pages)
-		m.failure = s.make(making, maker, sent, m.pages)
+		m.failure = s.make(making, r, maker, sent, m.pages)
 	})
 	return &sourcepb.ImagePage{Next: &sourcepb.ImagePosition{Group: at.Group, Node: uint32(s.host.Self), Image: m.id}}, nil
 }
 
 // make cuts the objects into pages, and hashes them. The last page has only the statement of the whole.
-func (s *Images) make(ctx context.Context, maker *store.Imaging, sent *evidence.Image, pages chan<- *recantpb.BackupImage) error {
+func (s *Images) make(ctx context.Context, r *replica.Replica, maker *store.Imaging, sent *evidence.Image, pages chan<- *recantpb.BackupImage) error {
 	pace := s.host.Budget.Start(budget.Export, budgetCaller)
 	defer pace.Pause()
-	maker.Job = archive.Job{Step: func() error { return errors.Join(ctx.Err(), pace.Step(ctx)) }, Pause: pace.Pause}
+	maker.Job = archive.Job{Step: func() error { return errors.Join(ctx.Err(), pace.Step(ctx)) }, Pause: pace.Pause, Awaited: true}
+	others := witnesses{s, r, map[cluster.NodeID]bool{}}
+	maker.Confirm = func(at store.Place, question []byte, own store.Hash) error {
+		pace.Pause()
+		return others.confirm(ctx, at, question, own)
+	}
 	send := func(page *recantpb.BackupImage) error {
 		pace.Pause()
 		select {

@@ -73,6 +73,8 @@ type Imaging struct {
 	Sent  SegmentCounts
 	After Place
 	Emit  func(ImageObject) error
+	// Confirm fails unless enough other replicas, once they have reached a place, give Witness's question the same answer.
+	Confirm func(at Place, question []byte, own Hash) error
 }
 
 // Check fails if another replica should make the image. The group must have reached After.
@@ -95,10 +97,14 @@ func (m *Imaging) Run(ctx context.Context) (Place, error) {
 		return Place{}, m.Group.notice(err)
 	}
 	defer rows.Close()
-	if err = m.copy(rows, &state); err == nil {
-		err = m.kits(rows, state.position.Stamp)
+	at := Place{state.position.Stamp, state.chain}
+	if err = m.copy(rows, &state); err == nil { // first, as it goes on from where the cursor is
+		err = m.confirmCopy(at, rows, &state)
 	}
-	return Place{state.position.Stamp, state.chain}, m.Group.notice(err)
+	if err == nil {
+		err = m.kits(rows, at)
+	}
+	return at, m.Group.notice(err)
 }
 
 // bundle takes a checkpoint, emits the bundles that are due by then, and returns its state without their segments.
@@ -142,6 +148,9 @@ func (m *Imaging) sendBundles(ctx context.Context, state *groupState) error {
 		state.columns[i] = left
 		for evicted := ""; m.Sent[i] < left.Listed; m.Sent[i]++ {
 			b, object, err := m.pack(ctx, i, &evicted)
+			if err == nil {
+				err = m.confirmRecords(at, i, Range{max(b.First, 1) - 1, b.Next - 1})
+			}
 			if err == nil {
 				err = m.Emit(ImageObject{ImageBundles, object, b, at})
 			}
@@ -246,8 +255,8 @@ func rowsOfHistory(key, _ string) string {
 }
 
 // kits emits objects that each have a version and a kit for some heads, and end with the time up to which that is all of them.
-func (m *Imaging) kits(rows *kv.Cursor, upTo hlc.Timestamp) error {
-	g, w := m.Group, &objectWriter{Imaging: m, series: ImageKits}
+func (m *Imaging) kits(rows *kv.Cursor, at Place) error {
+	g, w, question := m.Group, &objectWriter{Imaging: m, series: ImageKits}, &kitQuestion{Imaging: m, at: at}
 	heads, err := headsIn(rows, m.Job.Step)
 	if err != nil {
 		return err
@@ -256,20 +265,28 @@ func (m *Imaging) kits(rows *kv.Cursor, upTo hlc.Timestamp) error {
 	defer g.releaseIndexes()
 	end := func(upTo hlc.Timestamp) error {
 		w.data = codec.AppendBytes(codec.AppendUvarints(w.data, uint64(upTo)), "")
+		if err := question.ask(); err != nil {
+			return err
+		}
 		return w.flush()
 	}
-	for found := (&kitBatch{bases: []hlc.Timestamp{g.Floor()}}); len(heads) > 0; {
-		batch := heads[:found.nextSize(len(heads))]
-		err := cmp.Or(m.Job.Step(), g.collectKits(batch, found), found.each(func(version hlc.Timestamp, kit []byte) error {
-			w.data = codec.AppendBytes(codec.AppendUvarints(w.data, uint64(version)), kit)
-			return nil
-		}))
-		if heads = heads[len(batch):]; err == nil && w.full() && len(heads) > 0 {
-			err = end(batch[len(batch)-1])
+	var last hlc.Timestamp
+	add := func(version hlc.Timestamp, kit []byte) error {
+		if w.full() { // a batch is sized by the one before, so it may be far larger than an object
+			if err := end(last); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		w.data, last = codec.AppendBytes(codec.AppendUvarints(w.data, uint64(version)), kit), version
+		return question.add(version, kit)
+	}
+	for found := (&kitBatch{bases: []hlc.Timestamp{g.Floor()}}); len(heads) > 0; heads = heads[len(found.versions):] {
+		if err := cmp.Or(m.Job.Step(), g.collectKits(heads[:found.nextSize(len(heads))], found)); err != nil {
+			return err
+		}
+		if err := found.each(add); err != nil {
 			return err
 		}
 	}
-	return end(upTo)
+	return end(at.Stamp)
 }

@@ -370,6 +370,103 @@ func (x *ImagePage) GetNext() *ImagePosition {
 	return nil
 }
 
+// ImageQuestion asks a replica about a part of another's image, which is of a stamp.
+type ImageQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Question      []byte                 `protobuf:"bytes,2,opt,name=question,proto3" json:"question,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImageQuestion) Reset() {
+	*x = ImageQuestion{}
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImageQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImageQuestion) ProtoMessage() {}
+
+func (x *ImageQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImageQuestion.ProtoReflect.Descriptor instead.
+func (*ImageQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_backupsource_sourcepb_source_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImageQuestion) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *ImageQuestion) GetQuestion() []byte {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+type ImageAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImageAnswer) Reset() {
+	*x = ImageAnswer{}
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImageAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImageAnswer) ProtoMessage() {}
+
+func (x *ImageAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backupsource_sourcepb_source_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImageAnswer.ProtoReflect.Descriptor instead.
+func (*ImageAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_backupsource_sourcepb_source_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ImageAnswer) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 var File_internal_backupsource_sourcepb_source_proto protoreflect.FileDescriptor
 
 const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
@@ -405,7 +502,12 @@ const file_internal_backupsource_sourcepb_source_proto_rawDesc = "" +
 	"\x04ends\x18\x02 \x01(\rR\x04ends\x12\x16\n" +
 	"\x06bundle\x18\x03 \x01(\fR\x06bundle\x12\x16\n" +
 	"\x06signed\x18\x04 \x01(\fR\x06signed\x120\n" +
-	"\x04next\x18\x05 \x01(\v2\x1c.recant.backup.ImagePositionR\x04nextB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"
+	"\x04next\x18\x05 \x01(\v2\x1c.recant.backup.ImagePositionR\x04next\"A\n" +
+	"\rImageQuestion\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x1a\n" +
+	"\bquestion\x18\x02 \x01(\fR\bquestion\"!\n" +
+	"\vImageAnswer\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hashB@Z>github.com/harbor-mutual/recant/internal/backupsource/sourcepbb\x06proto3"
 
 var (
 	file_internal_backupsource_sourcepb_source_proto_rawDescOnce sync.Once
@@ -419,12 +521,14 @@ func file_internal_backupsource_sourcepb_source_proto_rawDescGZIP() []byte {
 	return file_internal_backupsource_sourcepb_source_proto_rawDescData
 }
 
-var file_internal_backupsource_sourcepb_source_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_backupsource_sourcepb_source_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_backupsource_sourcepb_source_proto_goTypes = []any{
 	(*Position)(nil),      // 0: recant.backup.Position
 	(*Rows)(nil),          // 1: recant.backup.Rows
 	(*ImagePosition)(nil), // 2: recant.backup.ImagePosition
 	(*ImagePage)(nil),     // 3: recant.backup.ImagePage
+	(*ImageQuestion)(nil), // 4: recant.backup.ImageQuestion
+	(*ImageAnswer)(nil),   // 5: recant.backup.ImageAnswer
 }
 var file_internal_backupsource_sourcepb_source_proto_depIdxs = []int32{
 	2, // 0: recant.backup.ImagePage.next:type_name -> recant.backup.ImagePosition
@@ -446,7 +550,7 @@ func file_internal_backupsource_sourcepb_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backupsource_sourcepb_source_proto_rawDesc), len(file_internal_backupsource_sourcepb_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

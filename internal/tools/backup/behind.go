@@ -17,10 +17,14 @@ import (
 // TakeFinal makes the cluster read-only and adds a backup of it, which so lacks nothing that the cluster has acknowledged.
 // An ordinary backup goes first. That keeps the stop short, and finds a bad place or token while writes still go on.
 func TakeFinal(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, full bool, progress *Progress) (*Backup, error) {
-	if _, err := Take(ctx, cluster, s, full, progress); err != nil {
+	first, err := Take(ctx, cluster, s, full, progress)
+	if err != nil {
 		return nil, err
 	}
-	_, err := cluster.SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{ReadOnly: true, Reason: "a final backup"})
+	if first.lostImages { // without them the move would be slow, and would still lose nothing
+		_, _ = TakeImages(ctx, cluster, first, false, progress)
+	}
+	_, err = cluster.SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{ReadOnly: true, Reason: "a final backup"})
 	if recantpb.CodeOf(err) == recantpb.Code_CODE_FORBIDDEN {
 		return nil, err
 	}

@@ -34,11 +34,12 @@ func (b *Backup) RestoreDirect(ctx context.Context, o node.InitOptions, place st
 	listed := newListing(b.shelf)
 	for g := range b.Groups {
 		if m := b.Groups[g].Image; m != nil {
-			if _, err := b.openImage(g); err != nil {
+			_, lacksBundles, err := b.listedBundles(ctx, g, listed)
+			if err != nil {
 				return nil, "", err
 			}
-			if whole, err := listed.hasPieces(ctx, m); !whole {
-				return nil, "", cmp.Or(err, fmt.Errorf("the place lacks a part of %s; restore another backup, or this one without --direct", strings.Join(b.ImageFolders(), " or ")))
+			if whole, err := listed.hasPieces(ctx, m); !whole || lacksBundles {
+				return nil, "", cmp.Or(err, fmt.Errorf("the place lacks a part of %s, or one of its bundles; restore another backup, or this one without --direct", strings.Join(b.ImageFolders(), " or ")))
 			}
 			o.Archive = cluster.RestoredFrom(place)
 		}

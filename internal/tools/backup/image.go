@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -66,6 +67,20 @@ func (b *Backup) openBundles(ctx context.Context, g int) (_ *evidence.Image, bun
 		return nil, nil, fmt.Errorf("the bundles of group %d are not those that the cluster signed; %w", g, errAltered)
 	}
 	return signed, bundles, nil
+}
+
+// listedBundles returns the bundles of a group's image, unless the place lacks one, or a list of them.
+func (b *Backup) listedBundles(ctx context.Context, g int, listed listing) (_ []store.Bundle, lacks bool, _ error) {
+	_, bundles, err := b.openBundles(ctx, g)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+		return nil, true, nil
+	}
+	for _, bundle := range bundles {
+		if has, err := listed.has(ctx, bundle.Name(), bundle.Bytes()); !has {
+			return nil, true, err
+		}
+	}
+	return bundles, false, err
 }
 
 // checkPlace makes sure that an image is of the history that the manifest lists.

@@ -56,6 +56,8 @@ type Backup struct {
 	decoder     *zstd.Decoder
 	// lostLists has, for each group, the list that could not be read, if it was opened as a base.
 	lostLists []piece
+	// lostImages says that Take has left out some image, as the place had lost a part of it.
+	lostImages bool
 }
 
 type group struct {
@@ -136,23 +138,34 @@ func List(ctx context.Context, s shelf.Shelf) (ids []hlc.Timestamp, err error) {
 	return ids, err
 }
 
-// Open reads a backup's manifest. A zero ID means the newest. Unless key is "", it must have signed it.
+// Open reads a backup's manifest. A zero ID means the newest, unless another supersedes that. Unless key is "", it must have signed it.
 func Open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string) (*Backup, error) {
-	return open(ctx, s, id, key, false)
+	if id != 0 {
+		return open(ctx, s, id, key, false)
+	}
+	ids, err := List(ctx, s)
+	if err != nil {
+		return nil, err
+	} else if len(ids) == 0 {
+		return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no backup in that place")
+	}
+	b, err := open(ctx, s, ids[len(ids)-1], key, false)
+	if err != nil {
+		return nil, err
+	}
+	other, err := findSuperseding(ctx, s, b.Checkpoint, key)
+	if other != nil {
+		err = recantpb.Invalidf("the newest backup, %s, is of nodes that a takeover or a recovery had left behind, and lacks the writes since; "+
+			"backup %s is of those that went through it, so choose one with --backup", b.Cut(), other.Cut())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
 }
 
-// open is Open. For a backup that is only to be built on, a group's history ends where a list of its runs is lost.
+// open is Open with an ID. For a backup that is only to be built on, a group's history ends where a list of its runs is lost.
 func open(ctx context.Context, s shelf.Shelf, id hlc.Timestamp, key string, asBase bool) (*Backup, error) {
-	if id == 0 {
-		ids, err := List(ctx, s)
-		if err != nil {
-			return nil, err
-		}
-		if len(ids) == 0 {
-			return nil, recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "there is no backup in that place")
-		}
-		id = ids[len(ids)-1]
-	}
 	text, err := s.Get(ctx, manifestName(id), maxManifestBytes)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ const (
 	pieceBytes = 32 << 20
 	// maxPieceBytes leaves room for the page that passes pieceBytes, and for the largest row.
 	maxPieceBytes = 256 << 20
+	// maxReadBytes is for the images of release 0.5.0, which could put 256 of the largest kits in one object.
+	maxReadBytes = 1 << 30
 )
 
 var errDamaged = errors.New("damaged")
@@ -46,7 +48,7 @@ func newEncoder() *zstd.Encoder {
 }
 
 func newDecoder() *zstd.Decoder {
-	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(parallelGroups), zstd.WithDecoderMaxMemory(maxPieceBytes))
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(parallelGroups), zstd.WithDecoderMaxMemory(maxReadBytes))
 	return d
 }
 
@@ -54,7 +56,7 @@ func (b *Backup) read(ctx context.Context, p piece) ([]byte, error) {
 	if err := ctx.Err(); err != nil { // a folder does not look
 		return nil, err
 	}
-	stored, err := b.shelf.Get(ctx, p.name(), maxPieceBytes)
+	stored, err := b.shelf.Get(ctx, p.name(), maxReadBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ type contents struct {
 	clusters []string
 	// series is the newest that had a label.
 	series hlc.Timestamp
+	// starts has them all.
+	starts []hlc.Timestamp
 	// base is the backup to build on, or nil.
 	base *Backup
 }
@@ -40,7 +42,7 @@ func readLabels(ctx context.Context, s shelf.Shelf) (c contents, err error) {
 	for name := range labels {
 		text, cluster, _ := strings.Cut(strings.TrimPrefix(name, seriesSection+"/"), "-")
 		if id, err := hlc.Parse(text); err == nil {
-			c.series, c.clusters = max(c.series, id), append(c.clusters, cluster)
+			c.series, c.starts, c.clusters = max(c.series, id), append(c.starts, id), append(c.clusters, cluster)
 		}
 	}
 	return c, err

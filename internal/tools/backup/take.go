@@ -90,9 +90,12 @@ func take(ctx context.Context, cluster recantpb.BackupsClient, s shelf.Shelf, fu
 		return nil, err
 	}
 	if fresh != nil {
-		if err := fresh.adopt(ctx, t); err != nil {
-			return nil, err
-		}
+		err = fresh.adopt(ctx, t)
+	} else {
+		err = t.dropLostImages(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if len(found.clusters) == 0 {
 		if err := t.claim(ctx); err != nil {
@@ -212,7 +215,7 @@ func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string,
 	}
 	base := found.base
 	if t.Series = t.Checkpoint.Cut; base == nil {
-		return cut.RowCursors, nil
+		return cut.RowCursors, t.checkNotSuperseded(ctx)
 	}
 	if !slices.Equal(base.Checkpoint.Gaps, t.Checkpoint.Gaps) {
 		return nil, errNewGap
@@ -241,6 +244,16 @@ func (t *taker) begin(ctx context.Context, found contents) (rowCursors []string,
 		}
 	}
 	return cut.RowCursors, nil
+}
+
+// checkNotSuperseded is for the start of a series. A backup that goes on with one has the gaps of its base.
+func (t *taker) checkNotSuperseded(ctx context.Context) error {
+	other, err := findSuperseding(ctx, t.shelf, t.Checkpoint, "")
+	if other == nil {
+		return err
+	}
+	return recantpb.Invalidf("backup %s in that place knows of a takeover or a recovery that these nodes have not been through, so they have been left behind; "+
+		"back up the nodes that went through it, or if those have been given up, use a new place", other.Cut())
 }
 
 // copyAllRows has the nodes go on holding the rows of the groups that wait their turn.
@@ -323,6 +336,9 @@ func (t *taker) put(ctx context.Context, content []byte) (piece, error) {
 
 // putIn stores a piece in the folder of some images or, with zero, among the other pieces.
 func (t *taker) putIn(ctx context.Context, image evidence.Stamp, content []byte) (piece, error) {
+	if len(content) > maxPieceBytes {
+		return piece{}, fmt.Errorf("the cluster has sent an object of %d bytes, and none over %d is stored", len(content), maxPieceBytes)
+	}
 	stored := t.encoder.EncodeAll(content, nil)
 	p := piece{sha256.Sum256(content), int64(len(stored)), image}
 	return p, t.putOnce(ctx, p.name(), stored)

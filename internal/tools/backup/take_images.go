@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -35,7 +34,7 @@ type imager struct {
 // They are due once the history since the last ones is larger than those. So they cost no more than history does, and a direct restore loads
 // at most twice their size. They are also due if the place has lost a part of them, or with force.
 func TakeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, force bool, progress *Progress) (*Backup, error) {
-	if !b.Format.Has(format.Images) {
+	if !b.Format.Has(format.WitnessedImages) {
 		if force {
 			return nil, recantpb.Invalidf("a backup can have images once the upgrade has been finalized")
 		}
@@ -48,7 +47,7 @@ func TakeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, 
 func takeImages(ctx context.Context, cluster recantpb.BackupsClient, b *Backup, force bool, progress *Progress, fresh []*image) (*Backup, error) {
 	m := &imager{taker: &taker{Backup: b, cluster: cluster, progress: progress, encoder: newEncoder()}, listed: newListing(b.shelf)}
 	images, newer := b.Imaged()
-	due, begun := force || newer > max(images, leastWorthImages), make([]*imageSoFar, len(b.Groups))
+	due, begun := force || b.lostImages || newer > max(images, leastWorthImages), make([]*imageSoFar, len(b.Groups))
 	for g := range b.Groups {
 		var whole bool
 		var err error
@@ -97,19 +96,27 @@ func (m *imager) survey(ctx context.Context, g int) (_ *imageSoFar, whole bool, 
 	if last == nil {
 		return &imageSoFar{}, true, nil
 	}
-	_, bundles, err := m.openBundles(ctx, g)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, errAltered) {
+	bundles, lacksBundles, err := m.listedBundles(ctx, g, m.listed)
+	if errors.Is(err, errAltered) || err == nil && lacksBundles {
 		return &imageSoFar{}, false, nil
 	} else if err != nil {
 		return nil, false, err
 	}
-	for _, bundle := range bundles {
-		if has, err := m.listed.has(ctx, bundle.Name(), bundle.Bytes()); !has {
-			return &imageSoFar{}, false, err
-		}
-	}
 	whole, err = m.listed.hasPieces(ctx, last)
 	return &imageSoFar{last.Signed, bundles}, whole, err
+}
+
+// dropLostImages keeps a manifest from listing an image of which the place has lost a part. The pieces have the same history.
+func (t *taker) dropLostImages(ctx context.Context) error {
+	m := &imager{taker: t, listed: newListing(t.shelf)}
+	for g := range t.Groups {
+		if _, whole, err := m.survey(ctx, g); err != nil {
+			return err
+		} else if !whole {
+			t.Groups[g].Image, t.lostImages = nil, true
+		}
+	}
+	return nil
 }
 
 // copyImage begins again, after the bundles that it has, when the node that makes the image is lost.

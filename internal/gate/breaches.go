@@ -2,12 +2,15 @@ package gate
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/guard/book"
@@ -18,27 +21,40 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// NoteOutcome must be told of a refusal that a request has got for the first time. It acts only on a guard's.
-func (g *Gate) NoteOutcome(refusal *recantpb.Error) error {
-	breach := refusal.GetBreach()
-	if breach == nil {
+// NoteOutcome must be told of a refusal that a request has got for the first time. It acts only on a guard's, and then
+// on the request's other breaches too. The error may be a store.Hold.
+func (g *Gate) NoteOutcome(refusal *recantpb.Error, others ...*recantpb.Error) error {
+	if refusal.GetBreach() == nil {
 		return nil
 	}
-	// A later attempt at the request must look for this outcome, even if the guard is gone by then.
-	g.allowed, g.neverSuspended = author{}, author{}
-	if row, err := g.suspensionOf(breach.Actor); err != nil {
-		return err
-	} else if row == nil {
-		g.w.SetRow(store.Suspensions, breach.Actor, []byte{0})
-	}
 	guards, err := g.guards()
-	if i := slices.IndexFunc(guards, func(guard *book.Guard) bool { return guard.Name == refusal.Guard }); i >= 0 {
-		err = g.noteBreach(guards[i], proto.CloneOf(breach))
+	if err == nil && refusal.Breach.Mode == book.Suspend {
+		err = g.checkRoom()
 	}
-	if err != nil || breach.Mode != book.Suspend {
-		return err
+	if err == nil && !g.w.Has(format.AllBreaches) {
+		err = g.giveRow(refusal.Breach.Actor)
 	}
-	return g.owe(breach.Actor, fmt.Sprintf("the guard %q refused its change to %.100q, as %.300s", refusal.Guard, breach.Key, breach.Why))
+	g.allowed, g.neverSuspended = author{}, author{}
+	counted, owed := map[string]bool{}, map[string]bool{}
+	for _, r := range append([]*recantpb.Error{refusal}, others...) {
+		b := r.Breach
+		if i := slices.IndexFunc(guards, func(guard *book.Guard) bool { return guard.Name == r.Guard }); i >= 0 && !counted[r.Guard] && err == nil {
+			counted[r.Guard], err = true, g.noteBreach(guards[i], proto.CloneOf(b))
+		}
+		if b.Mode == book.Suspend && !owed[b.Actor] && err == nil {
+			owed[b.Actor], err = true, g.owe(b.Actor, fmt.Sprintf("the guard %q refused its change to %.100q, as %.300s", r.Guard, b.Key, b.Why))
+		}
+	}
+	return err
+}
+
+// giveRow leaves an actor the row of a lifted suspension, unless it has one. That stays in memory for good.
+func (g *Gate) giveRow(actor string) error {
+	row, err := g.suspensionOf(actor)
+	if row == nil && err == nil {
+		g.w.SetRow(store.Suspensions, actor, []byte{0})
+	}
+	return err
 }
 
 // A guard that is made anew under an old name takes the row over.
@@ -71,8 +87,28 @@ func (g *Gate) noteBreach(guard *book.Guard, breach *recantpb.GuardBreach) error
 // A breach that calls for a suspension leaves a debt in its own fragment. The group refuses the actor from then on, and
 // whoever leads it has the suspension recorded and spread. Any later order about the actor voids the debt.
 
-// maxDebts bounds a row that is read whole. An actor who finds no room is still refused, and is suspended by a later breach.
-const maxDebts = 64
+const (
+	// maxDebts bounds a row that is read whole, but for one transaction's actors. A breach that finds no room has no outcome yet.
+	maxDebts = 64
+	// If none is paid within roomPatience, such breaches fail at once until one is.
+	roomPatience = 4 * time.Second
+)
+
+var errTooManyDebts = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the change breaches a guard that suspends, and too many suspensions have yet to reach every shard")
+
+// checkRoom returns a store.Hold unless the group can take on a debt.
+func (g *Gate) checkRoom() error {
+	if debts, err := Debts(g.w); len(debts) < maxDebts {
+		return err
+	}
+	k := KeeperOf(g.w)
+	if k.room == nil {
+		k.room, k.madeRoom = context.WithTimeout(context.Background(), roomPatience)
+	} else if k.room.Err() != nil {
+		return &store.Hold{Why: errTooManyDebts}
+	}
+	return &store.Hold{Why: errTooManyDebts, Until: k.room.Done()}
+}
 
 // Debts returns a group's.
 func Debts(rows Rows) ([]*guardpb.Debt, error) {
@@ -97,6 +133,10 @@ func DropDebts(w *store.Writer, paid []*guardpb.Debt) error {
 	if err != nil {
 		return err
 	}
+	if k := KeeperOf(w); k.room != nil {
+		k.madeRoom()
+		k.room = nil
+	}
 	return setDebts(w, slices.DeleteFunc(debts, func(d *guardpb.Debt) bool {
 		return slices.ContainsFunc(paid, func(p *guardpb.Debt) bool { return p.Actor == d.Actor && p.Obeyed == d.Obeyed })
 	}))
@@ -106,7 +146,7 @@ func (g *Gate) owe(actor, reason string) error {
 	debts, err := Debts(g.w)
 	obeyed, obeyedErr := table.ReadVersion(g.w, table.SuspensionRow(actor))
 	debts = slices.DeleteFunc(debts, func(d *guardpb.Debt) bool { return d.Actor == actor })
-	if err := cmp.Or(err, obeyedErr); err != nil || len(debts) >= maxDebts {
+	if err := cmp.Or(err, obeyedErr, g.giveRow(actor)); err != nil {
 		return err
 	}
 	wait.Nudge(KeeperOf(g.w).Owing)

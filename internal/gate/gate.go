@@ -63,6 +63,8 @@ type Gate struct {
 	keeper *Keeper
 	// admitted has the keys that guards have just let through, and that have yet to be appended.
 	admitted []string
+	// breaches are the refusals that were found with those, at most one for a guard and an actor.
+	breaches []*recantpb.Error
 	// own and onset are for the next change.
 	own   bool
 	onset hlc.Timestamp

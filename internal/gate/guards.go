@@ -3,10 +3,12 @@ package gate
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/guard/book"
 	"github.com/harbor-mutual/recant/internal/guard/guardpb"
@@ -23,9 +25,11 @@ import (
 // Node is what a leader's gate needs of its node.
 type Node interface {
 	Open(list []byte) (book.Book, error)
-	// Groups returns how many there are. Others returns a counter's sum in all but this one, and may take long.
-	Groups() int
+	// Range returns the group's, and how many shards the cluster has.
+	Range() (own cluster.Range, shards uint32)
+	// Others returns a counter's sum in all the other groups, and may take long. AwaitOthers returns once that works, or the term has ended.
 	Others(*guardpb.Counter) (uint64, error)
+	AwaitOthers(*guardpb.Counter)
 	Breached(guard string, mode recantpb.GuardMode)
 }
 
@@ -40,6 +44,9 @@ type Keeper struct {
 	// spent is by guard, for one write or transaction.
 	spent  []rule.Cost
 	totals totals
+	// room is set while the debts are too many. madeRoom ends it, and so does roomPatience.
+	room     context.Context
+	madeRoom context.CancelFunc
 
 	evaluator     rule.Evaluator
 	seen          rule.Change
@@ -109,51 +116,97 @@ func (g *Gate) AdmitValues(p Proposal) (*recantpb.Error, error) {
 	return g.AdmitEach(1, func(int) Proposal { return p })
 }
 
-// AdmitEach is AdmitValues for changes to different keys that stand or fall together.
+// AdmitEach is AdmitValues for changes to different keys that stand or fall together. It returns the gravest breach.
 func (g *Gate) AdmitEach(count int, proposal func(int) Proposal) (*recantpb.Error, error) {
 	guards, err := g.guards()
-	if g.admitted = g.admitted[:0]; len(guards) == 0 {
+	if g.admitted, g.breaches = g.admitted[:0], nil; len(guards) == 0 {
 		return nil, err
 	}
 	clear(g.keeper.spent)
 	var claims []claim
-	for n := range count {
-		p := proposal(n)
-		if !p.checks().guards {
-			continue
-		}
-		shown := false
-		for i, guard := range guards {
-			if guard.Mode == book.Warn || !guard.Binds(p.Key, p.Actor, p.Via) {
-				continue
-			}
-			if breach, err := g.check(i, &p, &shown); breach != nil || err != nil {
-				return g.refuse(guard, &p, breach, err)
-			}
-			claims = g.addClaims(claims, guard, &p)
-		}
-		g.admitted = append(g.admitted, p.Key)
-	}
-	for _, c := range claims {
-		if over, err := g.exceeds(c.Limit, c.changes, true); err != nil {
-			return g.refuse(c.guard, &c.first, nil, err)
-		} else if over {
-			return g.refuse(c.guard, &c.first, c.guard.Breach(c.first.Key, c.first.Actor, c.first.Run, c.Passed()), nil)
+	var judged Proposal
+	for n := 0; n < count && err == nil; n++ {
+		if p := proposal(n); p.checks().guards {
+			err = g.checkRules(&p, false, func(guard *book.Guard) { claims = g.addClaims(claims, guard, &p) })
+			g.admitted, judged = append(g.admitted, p.Key), p
 		}
 	}
-	return nil, nil
-}
-
-// refuse gives no outcome while the group is read-only.
-func (g *Gate) refuse(guard *book.Guard, p *Proposal, breach *recantpb.GuardBreach, err error) (*recantpb.Error, error) {
+	if err == nil {
+		err = g.checkClaims(claims)
+	}
+	if g.breaches == nil && err == nil {
+		return nil, nil
+	}
 	g.admitted = g.admitted[:0]
-	if err := cmp.Or(g.CheckOpen(*p), err); err != nil {
+	if err := cmp.Or(g.CheckOpen(judged), err); err != nil { // there is no outcome while the group is read-only
 		return nil, err
 	}
-	if p.Op == change.Resolve { // whoever mends the damage is not its cause
+	return slices.MaxFunc(g.breaches, func(a, b *recantpb.Error) int { return cmp.Compare(a.Breach.Mode, b.Breach.Mode) }), nil
+}
+
+// AllBreaches follows AdmitEach, for changes that may never be appended. To what that found it adds the rules that only warn.
+func (g *Gate) AllBreaches(count int, proposal func(int) Proposal) (_ []*recantpb.Error, err error) {
+	if guards, err := g.guards(); !slices.ContainsFunc(guards, func(guard *book.Guard) bool { return guard.Mode == book.Warn }) {
+		return g.breaches, err
+	}
+	defer clear(g.keeper.spent) // they are asked again if the changes are appended
+	for n := 0; n < count && err == nil; n++ {
+		if p := proposal(n); p.checks().guards && p.Onset == 0 { // no warning is worth a wait for the archive
+			err = g.checkRules(&p, true, func(*book.Guard) {})
+		}
+	}
+	return g.breaches, err
+}
+
+// checkRules judges a change by the guards that warn, or by the others. It tells passed of each whose rule holds.
+func (g *Gate) checkRules(p *Proposal, warning bool, passed func(*book.Guard)) error {
+	shown := false
+	for i, guard := range g.keeper.book {
+		if (guard.Mode == book.Warn) != warning || !guard.Binds(p.Key, p.Actor, p.Via) || g.isBreached(guard, p) {
+			continue
+		}
+		if breach, err := g.check(i, p, &shown); err != nil {
+			return err
+		} else if breach != nil {
+			g.refuse(guard, p, breach)
+		} else {
+			passed(guard)
+		}
+	}
+	return nil
+}
+
+// checkClaims has all the hearings begin at once. Changes that are refused in any case wait for none.
+func (g *Gate) checkClaims(claims []claim) error {
+	var held error
+	for _, c := range claims {
+		switch over, err := g.exceeds(c.guard, c.Limit, c.changes); {
+		case store.IsHeld(err):
+			held = err
+		case err != nil:
+			return err
+		case over && !g.isBreached(c.guard, &c.first):
+			g.refuse(c.guard, &c.first, breachOf(c.guard, &c.first, c.Passed()))
+		}
+	}
+	if g.breaches != nil {
+		return nil
+	}
+	return held
+}
+
+// isBreached reports whether a change could add nothing to the breaches of a guard that have been found.
+func (g *Gate) isBreached(guard *book.Guard, p *Proposal) bool {
+	return slices.ContainsFunc(g.breaches, func(found *recantpb.Error) bool {
+		return found.Guard == guard.Name && (found.Breach.Mode != book.Suspend || found.Breach.Actor == guard.Answerable(p.Actor, p.Via))
+	})
+}
+
+func (g *Gate) refuse(guard *book.Guard, p *Proposal, breach *recantpb.GuardBreach) {
+	if p.Op == change.Resolve || guard.Mode == book.Warn { // whoever mends the damage is not its cause, and the mode says what came of a breach
 		breach.Mode = book.Refuse
 	}
-	return guard.Refusal(breach), nil
+	g.breaches = append(g.breaches, guard.Refusal(breach))
 }
 
 // check returns a change's breach of one guard's rule, or nil. shown says that the keeper has its values already.
@@ -177,7 +230,11 @@ func (g *Gate) check(i int, p *Proposal, shown *bool) (*recantpb.GuardBreach, er
 	if g.w.Spend(cost); why == nil {
 		return nil, nil
 	}
-	return guard.Breach(p.Key, p.Actor, p.Run, why), nil
+	return breachOf(guard, p, why), nil
+}
+
+func breachOf(guard *book.Guard, p *Proposal, why error) *recantpb.GuardBreach {
+	return guard.Breach(p.Key, guard.Answerable(p.Actor, p.Via), p.Run, why)
 }
 
 // show gives the keeper a change's values. They are copied, so that no rule runs while the cache lends one.

@@ -3,10 +3,12 @@ package gate
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/guard/book"
 	"github.com/harbor-mutual/recant/internal/guard/guardpb"
@@ -16,7 +18,7 @@ import (
 )
 
 // A limit is for the whole cluster, and each group counts its own changes, in the fragments that make them. A group may take one
-// step, which is its share of a tenth of the limit, and must then hear the others' counts before it takes the next.
+// step, which is its shards' share of a tenth of the limit, and must then hear the others' counts before it takes the next.
 //
 // Counts never fall, so what it has heard is never too much, and no change is refused below the limit. After the last hearing that let a
 // change through began, each other group can take at most one step, or one write or transaction. So a limit is passed by about a
@@ -24,8 +26,8 @@ import (
 
 const (
 	stepsInAll = 10
-	// After a failed hearing, changes that need one fail at once for this long.
-	failurePause = time.Second
+	// countsLast is the longest that a count outlives its last change.
+	countsLast = 48 * time.Hour
 	// maxTotals bounds a keeper's memory. To forget one only costs a hearing.
 	maxTotals = 10_000
 )
@@ -63,7 +65,7 @@ type claim struct {
 }
 
 func (g *Gate) limitsOf(guard *book.Guard, p *Proposal) []book.Limit {
-	g.keeper.limits = guard.Limits(g.keeper.limits[:0], p.Actor, p.Run, g.w.Upcoming())
+	g.keeper.limits = guard.Limits(g.keeper.limits[:0], guard.Answerable(p.Actor, p.Via), p.Run, g.w.Upcoming())
 	return g.keeper.limits
 }
 
@@ -85,23 +87,47 @@ type totals struct {
 	of  map[string]*total
 	// dropped is the last day on which it dropped old rows.
 	dropped uint32
+	// failure is that of some hearing, until the others answer again. Meanwhile nobody waits for one.
+	failure error
 }
 
 type total struct {
 	// others is their sum, in a hearing that began when the group's own count was at mark.
 	others, mark uint64
-	// hearing is not nil while one is under way.
-	hearing  chan struct{}
-	failure  error
-	failedAt time.Time
+	// hearing is not nil while one is under way, and heard says that one has succeeded.
+	hearing chan struct{}
+	heard   bool
 }
 
-// exceeds reports whether some more changes would pass a limit. If the group must first hear the others, it has them
-// asked. With hold it then returns a store.Hold, and otherwise goes by what it knows.
-func (g *Gate) exceeds(l book.Limit, changes uint64, hold bool) (bool, error) {
+// firstCountRow has a time after the split that made a group. No guard's name begins so.
+func firstCountRow(g cluster.GroupID) string { return fmt.Sprint(store.BreachRows, "#", g) }
+
+func (g *Gate) noteFirstCount() error {
+	own, _ := g.keeper.node.Range()
+	row, err := g.w.Row(store.GuardCounts, firstCountRow(own.Group))
+	if row == nil && err == nil && own.Root != (cluster.Span{}) {
+		g.w.SetRow(store.GuardCounts, firstCountRow(own.Group), binary.AppendUvarint(nil, uint64(g.w.Upcoming())))
+	}
+	return err
+}
+
+// mayHaveStepped reports whether a group's ancestor may have taken a first step for a guard. The count of that may be with another heir.
+func (g *Gate) mayHaveStepped(own cluster.Range, guard *book.Guard) (bool, error) {
+	if own.Root == (cluster.Span{}) {
+		return false, nil
+	}
+	row, err := g.w.Row(store.GuardCounts, firstCountRow(own.Group))
+	first, _ := binary.Uvarint(row)
+	return row == nil || guard.Since < first && g.w.Upcoming() < hlc.Timestamp(first).Add(countsLast), err
+}
+
+// exceeds reports whether some more changes would pass a limit. If the group must first hear the others, it has them asked, and returns a store.Hold.
+func (g *Gate) exceeds(guard *book.Guard, l book.Limit, changes uint64) (bool, error) {
 	k, day := g.keeper, dayOf(g.w.Upcoming())
+	group, shards := k.node.Range()
 	own, _, err := readCount(g.w, l.Counter, day, day-1)
-	if err != nil {
+	stepped, steppedErr := g.mayHaveStepped(group, guard)
+	if err := cmp.Or(err, steppedErr); err != nil {
 		return false, err
 	}
 	k.totals.mu.Lock()
@@ -109,49 +135,57 @@ func (g *Gate) exceeds(l book.Limit, changes uint64, hold bool) (bool, error) {
 	if k.totals.day != day || len(k.totals.of) >= maxTotals {
 		k.totals.day, k.totals.of = day, map[string]*total{}
 	}
-	t, groups := cmp.Or(k.totals.of[l.Counter], &total{}), uint64(k.node.Groups())
-	if t.others+own+changes > l.Most {
+	t, share := cmp.Or(k.totals.of[l.Counter], &total{}), group.Last-group.First+1
+	step := uint64(float64(l.Most/stepsInAll) * float64(share) / float64(shards))
+	switch {
+	case t.others+own+changes > l.Most:
 		return true, nil
-	}
-	// A write or a transaction may be longer than a step, which can be nothing, but then only just after a hearing.
-	if step := l.Most / stepsInAll / groups; groups == 1 || own+changes <= t.mark+step || own <= t.mark && k.totals.of[l.Counter] != nil && t.heard() {
+	case share == shards, own+changes <= t.mark+step && (t.heard || !stepped):
 		return false, nil
-	}
-	if t.hearing == nil && (t.failure == nil || time.Since(t.failedAt) > failurePause) {
+	case own <= t.mark && t.heard: // a write or a transaction may be longer than a step, which can be nothing, but then only just after a hearing
+		return false, nil
+	case k.totals.failure != nil:
+		return false, unheard(nil, "did not all answer: "+recantpb.AsError(k.totals.failure, recantpb.Code_CODE_UNAVAILABLE).Message)
+	case t.hearing == nil:
 		t.hearing, k.totals.of[l.Counter] = make(chan struct{}), t
 		go k.hear(t, &guardpb.Counter{Name: []byte(l.Counter), Day: day}, own)
 	}
-	if !hold {
-		return false, nil
-	}
-	why := "have yet to answer"
-	if t.failure != nil {
-		why = "did not all answer: " + recantpb.AsError(t.failure, recantpb.Code_CODE_UNAVAILABLE).Message
-	}
-	return false, &store.Hold{Until: t.hearing, Why: recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a guard's limit needs the counts of the other shards, which %s", why)}
+	return false, unheard(t.hearing, "have yet to answer")
 }
 
-func (t *total) heard() bool { return t.hearing == nil && t.failure == nil }
+func unheard(until <-chan struct{}, why string) error {
+	return &store.Hold{Until: until, Why: recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "a guard's limit needs the counts of the other shards, which %s", why)}
+}
 
 func (k *Keeper) hear(t *total, c *guardpb.Counter, own uint64) {
 	others, err := k.node.Others(c)
 	k.totals.mu.Lock()
 	defer k.totals.mu.Unlock()
-	if t.failure, t.failedAt = err, time.Now(); err == nil {
-		t.others, t.mark = others, own
+	if err == nil {
+		t.others, t.mark, t.heard = others, own, true
+	} else if k.totals.failure == nil {
+		k.totals.failure = err
+		go k.awaitOthers(c)
 	}
 	close(t.hearing)
 	t.hearing = nil
+}
+
+func (k *Keeper) awaitOthers(c *guardpb.Counter) {
+	k.node.AwaitOthers(c)
+	k.totals.mu.Lock()
+	defer k.totals.mu.Unlock()
+	k.totals.failure = nil
 }
 
 // count adds a change to a guard's counters. If that only warns, it returns the breach of a limit, or nil.
 func (g *Gate) count(guard *book.Guard, p *Proposal) (breach *recantpb.GuardBreach, _ error) {
 	for _, l := range g.limitsOf(guard, p) {
 		if guard.Mode == book.Warn {
-			if over, err := g.exceeds(l, 1, false); err != nil {
+			if over, err := g.exceeds(guard, l, 1); err != nil && !store.IsHeld(err) {
 				return nil, err
 			} else if over {
-				breach = guard.Breach(p.Key, p.Actor, p.Run, l.Passed())
+				breach = breachOf(guard, p, l.Passed())
 			}
 		}
 		day := dayOf(g.w.Upcoming())
@@ -166,6 +200,9 @@ func (g *Gate) count(guard *book.Guard, p *Proposal) (breach *recantpb.GuardBrea
 		if t := &g.keeper.totals; t.dropped != day {
 			g.w.DropRows(store.GuardCounts, dayPrefix(day-1))
 			t.dropped = day
+			if err := g.noteFirstCount(); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return breach, nil

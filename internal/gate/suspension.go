@@ -41,6 +41,9 @@ func (g *Gate) MayHaveRefused(actor, via string) bool {
 	if by == g.neverSuspended {
 		return false
 	}
+	if version, err := GuardsVersion(g.w); version != 0 || err != nil { // a guard's refusal leaves nothing but its outcome
+		return true
+	}
 	for _, name := range [...]string{actor, via} {
 		if row, err := g.suspensionOf(name); row != nil || err != nil {
 			return true
@@ -50,7 +53,7 @@ func (g *Gate) MayHaveRefused(actor, via string) bool {
 	return false
 }
 
-// suspensionOf returns nil for a name that was never suspended, and that no guard has refused in this group.
+// suspensionOf returns nil for a name that was never suspended.
 func (g *Gate) suspensionOf(name string) ([]byte, error) {
 	if name == "" { // that row says whether the group is read-only
 		return nil, nil

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/gate"
@@ -27,7 +28,10 @@ type leader struct {
 
 func (l leader) Open(list []byte) (book.Book, error) { return l.guards.books.Open(list) }
 
-func (l leader) Groups() int { return len(l.guards.deps.Router.Layout().Ranges) }
+func (l leader) Range() (cluster.Range, uint32) {
+	layout := l.guards.deps.Router.Layout()
+	return layout.RangeOf(l.replica.ID()), layout.Shards
+}
 
 func (l leader) Breached(guard string, mode recantpb.GuardMode) {
 	l.guards.breached.WithLabelValues(guard, book.ModeName(mode)).Inc()
@@ -49,6 +53,17 @@ func (l leader) Others(c *guardpb.Counter) (sum uint64, _ error) {
 		}
 	}
 	return sum, err
+}
+
+// askAgainAfter is the pause between the hearings that only show whether the others are back.
+const askAgainAfter = 50 * time.Millisecond
+
+func (l leader) AwaitOthers(c *guardpb.Counter) {
+	for wait.Sleep(l.ctx, askAgainAfter) {
+		if _, err := l.Others(c); err == nil {
+			return
+		}
+	}
 }
 
 // settled runs read on all that a leader has proposed, and returns once that is certain.
@@ -137,9 +152,11 @@ func (s *Guards) AwaitSuspensions(ctx context.Context, actors []string) {
 }
 
 func handlePaid(ctx context.Context, r *replica.Replica, asked *guardpb.Owed) (*guardpb.Owed, error) {
-	isAsked := func(d *guardpb.Debt) bool {
-		return slices.ContainsFunc(asked.Debts, func(a *guardpb.Debt) bool { return a.Actor == d.Actor })
+	actors := map[string]bool{}
+	for _, d := range asked.Debts {
+		actors[d.Actor] = true
 	}
+	isAsked := func(d *guardpb.Debt) bool { return actors[d.Actor] }
 	for pause := paidPoll; ; pause += paidPoll {
 		if debts, err := gate.Debts(r.Store()); err != nil || !slices.ContainsFunc(debts, isAsked) {
 			return &guardpb.Owed{}, err

@@ -178,7 +178,7 @@ func (j *trialJudge) judge(c *change.Change) error {
 	if c.Op == change.Revert || c.Op == change.Resolve || !j.guard.Binds(c.Key, c.Actor, c.Via) {
 		return nil
 	}
-	run := j.tallies.at(c.Actor, c.Run, uint64(c.Version)).Run
+	run := j.tallies.at(j.guard.Answerable(c.Actor, c.Via), c.Run, uint64(c.Version)).Run
 	if run.Changes++; j.guard.Rule == "" {
 		return nil
 	}
@@ -190,7 +190,7 @@ func (j *trialJudge) judge(c *change.Change) error {
 	seen := &rule.Change{Before: before, After: after, Key: c.Key, Actor: c.Actor, Run: c.Run, Conditional: !c.Overwrite && !c.Unconditional}
 	if why := j.guard.Check(&j.evaluator, seen, new(rule.Budget)); why != nil {
 		if run.BrokeRule++; run.First == nil {
-			run.First = j.guard.Breach(c.Key, c.Actor, c.Run, why)
+			run.First = j.guard.Breach(c.Key, run.Actor, c.Run, why)
 			run.First.At = uint64(c.Version)
 		}
 	}

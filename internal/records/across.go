@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -179,6 +180,9 @@ func (j *acrossJudge) Weigh(encoded []byte, members []*txn.Member, vote *txn.Vot
 	if vote.Refusal, err = j.findTorn(h, part.Writes); vote.Refusal == nil && err == nil {
 		vote.Refusal, err = j.refusalOf(&part, all)
 	}
+	if err == nil && (vote.Refusal == nil || vote.Refusal.Breach != nil) && j.writer.Has(format.AllBreaches) {
+		vote.Breaches, err = j.gate.AllBreaches(len(part.Writes), j.proposalsOf(&part, all))
+	}
 	return err
 }
 
@@ -201,10 +205,13 @@ func (j *acrossJudge) Decide(encoded []byte, members []*txn.Member, vote *txn.Vo
 	if len(members) == h.members && inOnePartition(keysOfMembers(members), j.writer.Partitioning().Prefixes) {
 		return 0, errNewlyPartitioned, nil
 	}
-	if refusal = cmp.Or(vote.Refusal, checkSize(int(vote.Bytes), h.writes, change.AppendRefs(nil, vote.Reads))); refusal == nil {
+	if refusal = vote.Refusal; refusal == nil || refusal.Breach != nil {
+		refusal = cmp.Or(checkSize(int(vote.Bytes), h.writes, change.AppendRefs(nil, vote.Reads)), refusal)
+	}
+	if refusal == nil {
 		at, err = commit()
 	} else {
-		err = j.gate.NoteOutcome(refusal)
+		err = j.gate.NoteOutcome(refusal, vote.Breaches...)
 	}
 	if err == nil && h.request != 0 && (refusal == nil || FinalRefusal(refusal) != nil && !lacksRole(refusal)) {
 		err = j.outcomes.Add(anchor, h.request, Outcome{Version: at, Refusal: refusal, Body: h.body})

@@ -2,7 +2,6 @@ package records
 
 import (
 	"bytes"
-	"cmp"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -82,8 +81,10 @@ func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recan
 	if unfit != nil {
 		return 0, unfit, nil
 	}
-	if breach, err := j.gate.AdmitValues(j.proposalOf(write, j.delta)); breach != nil || err != nil {
-		return 0, breach, cmp.Or(err, j.gate.NoteOutcome(breach))
+	if breach, err := j.gate.AdmitValues(j.proposalOf(write, j.delta)); err != nil {
+		return 0, nil, err
+	} else if breach != nil {
+		return 0, breach, j.noteBreaches(breach, 1, func(int) gate.Proposal { return j.proposalOf(write, j.delta) })
 	}
 
 	c := j.changeOf(write, digest)
@@ -91,6 +92,15 @@ func (j *judge) decide(write *recantpb.Write, digest change.Digest, unfit *recan
 		return 0, nil, err
 	}
 	return c.Version, nil, nil
+}
+
+// noteBreaches is for some changes that the gate has just refused.
+func (j *judge) noteBreaches(refusal *recantpb.Error, count int, proposal func(int) gate.Proposal) error {
+	breaches, err := j.gate.AllBreaches(count, proposal)
+	if err != nil {
+		return err
+	}
+	return j.gate.NoteOutcome(refusal, breaches...)
 }
 
 // changeOf returns the change that a write is to make. It lasts until the next call.

@@ -1,7 +1,9 @@
 package records
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -34,23 +36,59 @@ func (s *Records) awaitLocks(ctx context.Context, r *replica.Replica, keys []str
 	return stuck, s.router.ReachPresent(ctx, r, others)
 }
 
-// take gives the first of some items their results, and returns those that are still to be sent. A write whose key was stuck
-// has not been judged: if an earlier attempt has left it unknown it stays so, and its key's later writes must not land before it is sent again.
-func (b *writeBatch) take(items []int, results []*recantpb.WriteResult) (rest []int) {
-	rest = items[len(results):]
-	for n, result := range results {
-		if result.Error.GetCode() != recantpb.Code_CODE_UNAVAILABLE {
-			b.results[items[n]] = result
-			continue
-		}
-		failAll(b.results, items[n:][:1], 1, result.Error)
-		rest = slices.DeleteFunc(rest, func(i int) bool {
-			same := b.writes[i].Key == b.writes[items[n]].Key
-			if same {
-				failAll(b.results, []int{i}, 1, result.Error)
-			}
-			return same
-		})
+// stuckKeys are those of a batch's items that could not be judged, each with the reason. No later item of such a key may land before they are sent again.
+type stuckKeys map[string]*recantpb.Error
+
+// keysOfItem yields those of a write, or of the transaction for which it stands.
+func keysOfItem(writes []*recantpb.Write, transactions []*recantpb.TransactRequest, i int) iter.Seq[string] {
+	if transactions != nil {
+		return transactions[i].Keys()
 	}
-	return rest
+	return slices.Values([]string{writes[i].Key})
+}
+
+func (s *stuckKeys) add(writes []*recantpb.Write, transactions []*recantpb.TransactRequest, i int, why *recantpb.Error) {
+	if *s == nil {
+		*s = stuckKeys{}
+	}
+	for key := range keysOfItem(writes, transactions, i) {
+		(*s)[key] = why
+	}
+}
+
+// holdsBack returns why an item must wait too, or nil.
+func (s stuckKeys) holdsBack(writes []*recantpb.Write, transactions []*recantpb.TransactRequest, i int) (why *recantpb.Error) {
+	if s != nil {
+		for key := range keysOfItem(writes, transactions, i) {
+			why = cmp.Or(why, s[key])
+		}
+	}
+	return why
+}
+
+// take gives the first of some items their results, and returns those that are still to be sent. A write whose key was stuck
+// has not been judged: if an earlier attempt has left it unknown, it stays so.
+func (b *writeBatch) take(items []int, results []*recantpb.WriteResult) (rest []int) {
+	var waiting stuckKeys
+	fail := func(i int, why *recantpb.Error) {
+		failAll(b.results, []int{i}, 1, why)
+		waiting.add(b.writes, b.transactions, i, why)
+	}
+	for n, result := range results {
+		if result.Error.GetCode() == recantpb.Code_CODE_UNAVAILABLE {
+			fail(items[n], result.Error)
+		} else {
+			b.results[items[n]] = result
+		}
+	}
+	if rest = items[len(results):]; waiting == nil {
+		return rest
+	}
+	return slices.DeleteFunc(rest, func(i int) bool {
+		why := waiting.holdsBack(b.writes, b.transactions, i)
+		if why != nil {
+			fail(i, why)
+		}
+		return why != nil
+	})
 }

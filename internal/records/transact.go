@@ -156,17 +156,23 @@ func (j *judge) refusalOf(t *recantpb.TransactRequest, all *weighed) (*recantpb.
 	if all.unfit != nil {
 		return all.unfit, nil
 	}
-	breach, err := j.gate.AdmitEach(len(t.Writes), func(i int) gate.Proposal { return j.proposalOf(t.Writes[i], all.members[i].delta) })
+	breach, err := j.gate.AdmitEach(len(t.Writes), j.proposalsOf(t, all))
 	if breach != nil {
 		breach = breach.ForKey(breach.Breach.Key)
 	}
 	return breach, err
 }
 
+func (j *judge) proposalsOf(t *recantpb.TransactRequest, all *weighed) func(int) gate.Proposal {
+	return func(i int) gate.Proposal { return j.proposalOf(t.Writes[i], all.members[i].delta) }
+}
+
 // decideAll applies or rejects a transaction that has been weighed, and returns its commit time.
 func (j *judge) decideAll(t *recantpb.TransactRequest, all *weighed, shard uint32, digest change.Digest) (hlc.Timestamp, *recantpb.Error, error) {
-	if refusal, err := j.refusalOf(t, all); refusal != nil || err != nil {
-		return 0, refusal, cmp.Or(err, j.gate.NoteOutcome(refusal))
+	if refusal, err := j.refusalOf(t, all); refusal.GetBreach() != nil && err == nil {
+		return 0, refusal, j.noteBreaches(refusal, len(t.Writes), j.proposalsOf(t, all))
+	} else if refusal != nil || err != nil {
+		return 0, refusal, err
 	}
 	// No member may raise the versions by itself, as they must follow each other.
 	for _, read := range t.Reads {

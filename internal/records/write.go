@@ -293,6 +293,7 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 			return err
 		}
 		j.previous, j.term, j.refusal = req.Previous, r.LeadTerm(), req.Refusal
+		var waiting stuckKeys
 		for i, fetched := 0, 0; i < len(results) && w.HasTimeAfter(i); i++ {
 			keys := 1
 			if req.Transactions != nil {
@@ -302,9 +303,15 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 				fetched++
 				batch.FetchValue(fetched)
 			}
-			err := s.judgeItem(r, j, req, i, &results[i])
-			if stuck := store.Stuck(err); stuck != nil {
+			var err error
+			stuck := waiting.holdsBack(req.Writes, req.Transactions, i)
+			if stuck == nil {
+				err = s.judgeItem(r, j, req, i, &results[i])
+				stuck = store.Stuck(err)
+			}
+			if stuck != nil {
 				results[i].Error, j.previous = stuck, 0
+				waiting.add(req.Writes, req.Transactions, i, stuck)
 			} else if i > 0 && (store.IsLocked(err) || store.IsHeld(err)) {
 				break // the next round waits for it
 			} else if err != nil {

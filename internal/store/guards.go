@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/store/codec"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -43,6 +44,8 @@ type Hold struct {
 	Why *recantpb.Error
 	// Until is closed when it is worth asking again. If it is nil, the change fails with Why.
 	Until <-chan struct{}
+	// AtMost, unless it is zero, is when to ask again in any case.
+	AtMost time.Duration
 }
 
 func (h *Hold) Error() string { return h.Why.Error() }
@@ -59,7 +62,13 @@ func (h *Hold) await(ctx context.Context) error {
 	if h.Until == nil {
 		return h.Why
 	}
+	var enough <-chan time.Time
+	if h.AtMost > 0 {
+		enough = time.After(h.AtMost)
+	}
 	select {
+	case <-enough:
+		return nil
 	case <-h.Until:
 		return nil
 	case <-ctx.Done():

@@ -239,7 +239,7 @@ func (r *run) prepare(a *txnpb.Attempt, parts []part) (vote *Vote, locked []part
 			}
 		}
 	}
-	if errors.Is(err, errBusy) && vote.Refusal != nil && !r.mayBeTorn() {
+	if errors.Is(err, errBusy) && isFinal(vote.Refusal) && !r.mayBeTorn() {
 		err = nil
 	}
 	return vote, locked, err
@@ -251,10 +251,26 @@ func (r *run) mayBeTorn() bool {
 	return at != 0 && r.ticket.Since < at.Add(time.Hour)
 }
 
+// rank orders the refusals of different groups as one group would.
+func rank(refusal *recantpb.Error) int {
+	const aboveBreaches = int(recantpb.GuardMode_GUARD_MODE_SUSPEND) + 1
+	switch {
+	case isTorn(refusal): // any other refusal would say that nothing was written
+		return aboveBreaches + 1
+	case isFinal(refusal):
+		return aboveBreaches
+	}
+	return int(refusal.GetBreach().GetMode())
+}
+
+// isFinal reports whether a refusal stands without the other groups' votes. A guard's holds only if all their conditions do.
+func isFinal(refusal *recantpb.Error) bool { return refusal != nil && refusal.Breach == nil }
+
 func join(vote, other *Vote) {
-	if vote.Refusal == nil || isTorn(other.Refusal) { // any other refusal would say that nothing was written
+	if rank(other.Refusal) > rank(vote.Refusal) {
 		vote.Refusal = other.Refusal
 	}
+	vote.Breaches = append(vote.Breaches, other.Breaches...)
 	vote.Reads, vote.Bytes, vote.After = append(vote.Reads, other.Reads...), vote.Bytes+other.Bytes, max(vote.After, other.After)
 }
 

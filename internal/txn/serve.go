@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -13,6 +14,10 @@ import (
 	"github.com/harbor-mutual/recant/internal/txn/txnpb"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// holdPatience is how long a call waits for what its steps lack. Everybody's steps queue behind it, with their locks held.
+// So a step that must wait longer is answered as busy, and its coordinator frees its locks and tries again.
+const holdPatience = 25 * time.Millisecond
 
 // serveSteps puts as many steps as it has time for in one fragment. One that fails does not take the others with it.
 func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Steps) (*txnpb.Answers, error) {
@@ -23,7 +28,7 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 	}
 	h.prefetch(r.Store(), steps)
 	var answers []*txnpb.Answer
-	dropped := make([]error, len(steps))
+	dropped, arrived := make([]error, len(steps)), time.Now()
 	for priority := replica.Foreground; ; {
 		began, failedAt := false, -1
 		err := store.Fetching(ctx, func() error {
@@ -33,8 +38,18 @@ func (h *Hub) serveSteps(ctx context.Context, r *replica.Replica, req *txnpb.Ste
 				f.checkPlace = func(key string) error { return h.router.CheckWritable(r, w, key) }
 				for began = true; len(answers) < len(steps) && w.HasTimeAfter(len(answers)); {
 					answer, err := f.take(steps[len(answers)], dropped[len(answers)])
-					if len(answers) > 0 && store.IsHeld(err) {
-						break // the next round waits for it
+					if hold, held := errors.AsType[*store.Hold](err); held {
+						switch left := holdPatience - time.Since(arrived); {
+						case hold.Until == nil:
+							answer = failure(hold.Why)
+						case left <= 0:
+							answer = &txnpb.Answer{Busy: keysWritten(steps[len(answers)].Want.GetMembers())}
+						case len(answers) > 0:
+							return nil // the next round waits for it
+						default:
+							failedAt = 0
+							return &store.Hold{Why: hold.Why, Until: hold.Until, AtMost: left}
+						}
 					} else if err != nil {
 						failedAt = len(answers)
 						return err

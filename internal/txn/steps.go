@@ -122,7 +122,7 @@ func (f *fragment) raiseFence(to uint64) error {
 
 func (f *fragment) decide(s *txnpb.Step) (*txnpb.Answer, error) {
 	w, a, vote := f.writer, s.Attempt, &Vote{}
-	if s.Vote.Refusal == nil {
+	if !isFinal(s.Vote.Refusal) {
 		if fence, err := f.fence(); err != nil || a.Began <= fence {
 			return &txnpb.Answer{}, err
 		}

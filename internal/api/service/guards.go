@@ -102,7 +102,7 @@ func (c Caller) checkGuardReach(g *recantpb.Guard) error {
 func (s *Service) awaitSuspensions(ctx context.Context, resp any, failure *recantpb.Error) {
 	var actors []string
 	note := func(refusal *recantpb.Error) {
-		if b := refusal.GetBreach(); b.GetMode() == book.Suspend && !slices.Contains(actors, b.Actor) && len(actors) < recantpb.MaxGuardActors {
+		if b := refusal.GetBreach(); b.GetMode() == book.Suspend {
 			actors = append(actors, b.Actor)
 		}
 	}
@@ -112,6 +112,6 @@ func (s *Service) awaitSuspensions(ctx context.Context, resp any, failure *recan
 		note(result.GetError())
 	}
 	if actors != nil {
-		s.deps.Guards.AwaitSuspensions(ctx, actors)
+		s.deps.Guards.AwaitSuspensions(ctx, slices.Compact(actors))
 	}
 }

@@ -191,6 +191,12 @@ func (s *Service) SetSuspension(ctx context.Context, c Caller, req *recantpb.Set
 // ListSuspensions returns the suspended actors.
 func (s *Service) ListSuspensions(ctx context.Context, c Caller, req *recantpb.ListSuspensionsRequest) (*recantpb.ListSuspensionsResponse, error) {
 	return serve(ctx, s, c, rule{name: "list_suspensions", anyOf: overseers}, func() (*recantpb.ListSuspensionsResponse, error) {
-		return s.deps.Rollbacks.ListSuspensions(ctx, c.author(), req)
+		resp, err := s.deps.Rollbacks.ListSuspensions(ctx, c.author(), req)
+		if !c.claims.Covers("") { // a suspension is about every key, and its reason may name any
+			for _, suspension := range resp.GetSuspensions() {
+				suspension.Reason = ""
+			}
+		}
+		return resp, err
 	})
 }

@@ -17,6 +17,8 @@ const (
 	FeedParts Feature = 5
 	// Guards adds their record, their rows, and the onset of a conflict that a caller's own value settles.
 	Guards Feature = 5
+	// AllBreaches has a vote name every breach. A guard's refusal then leaves no row for its actor, which the last release looks for.
+	AllBreaches Feature = 6
 	// Intents gives a change its intent, and adds the calls of a replay, and its sways with their rows and calls.
 	Intents Feature = 5
 

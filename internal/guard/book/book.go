@@ -46,6 +46,14 @@ func (g *Guard) Binds(key, actor, via string) bool {
 	return strings.HasPrefix(key, *g.Prefix) && (g.Actors == nil || slices.Contains(g.Actors.Names, actor) || slices.Contains(g.Actors.Names, via))
 }
 
+// Answerable returns whose limits a change that the guard binds counts toward, and whose breach it is. That is its actor, unless the guard names only its delegate.
+func (g *Guard) Answerable(actor, via string) string {
+	if g.Actors == nil || slices.Contains(g.Actors.Names, actor) {
+		return actor
+	}
+	return via
+}
+
 // Check returns why a change breaks the rule, or nil. It takes the cost off left.
 func (g *Guard) Check(e *rule.Evaluator, c *rule.Change, left *rule.Cost) error {
 	if g.rule == nil {

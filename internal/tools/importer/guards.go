@@ -66,7 +66,7 @@ func (g *guards) foresee(row *Outcome) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, guard := range binding {
-		if _, why := g.counts.Take(guard.Limits(nil, actor, w.Run, g.began), 1); why != nil {
+		if _, why := g.counts.Take(guard.Limits(nil, guard.Answerable(actor, g.subject), w.Run, g.began), 1); why != nil {
 			return refusal(guard, seen, why)
 		}
 	}

@@ -304,7 +304,9 @@ type Vote struct {
 	// For the kind's limit on size.
 	Bytes uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The commit time must be above this.
-	After         uint64 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	// From format 6 on: every breach of a guard. They count if the outcome is a guard's refusal.
+	Breaches      []*recantpb.Error `protobuf:"bytes,5,rep,name=breaches,proto3" json:"breaches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *Vote) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Vote) GetBreaches() []*recantpb.Error {
+	if x != nil {
+		return x.Breaches
+	}
+	return nil
 }
 
 // Verdict is what has become of an attempt. With no commit time, it will never commit.
@@ -829,12 +838,13 @@ const file_internal_txn_txnpb_txn_proto_rawDesc = "" +
 	"\x04Want\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12,\n" +
-	"\amembers\x18\x03 \x03(\v2\x12.recant.txn.MemberR\amembers\"\x84\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x12.recant.txn.MemberR\amembers\"\xb2\x01\n" +
 	"\x04Vote\x12*\n" +
 	"\arefusal\x18\x01 \x01(\v2\x10.recant.v1.ErrorR\arefusal\x12$\n" +
 	"\x05reads\x18\x02 \x03(\v2\x0e.recant.v1.RefR\x05reads\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x06R\x05after\"\xb9\x01\n" +
+	"\x05after\x18\x04 \x01(\x06R\x05after\x12,\n" +
+	"\bbreaches\x18\x05 \x03(\v2\x10.recant.v1.ErrorR\bbreaches\"\xb9\x01\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -910,25 +920,26 @@ var file_internal_txn_txnpb_txn_proto_depIdxs = []int32{
 	1,  // 0: recant.txn.Want.members:type_name -> recant.txn.Member
 	12, // 1: recant.txn.Vote.refusal:type_name -> recant.v1.Error
 	13, // 2: recant.txn.Vote.reads:type_name -> recant.v1.Ref
-	13, // 3: recant.txn.Verdict.reads:type_name -> recant.v1.Ref
-	12, // 4: recant.txn.Verdict.refusal:type_name -> recant.v1.Error
-	0,  // 5: recant.txn.Step.op:type_name -> recant.txn.Op
-	2,  // 6: recant.txn.Step.attempt:type_name -> recant.txn.Attempt
-	3,  // 7: recant.txn.Step.want:type_name -> recant.txn.Want
-	4,  // 8: recant.txn.Step.vote:type_name -> recant.txn.Vote
-	5,  // 9: recant.txn.Step.verdict:type_name -> recant.txn.Verdict
-	6,  // 10: recant.txn.Steps.steps:type_name -> recant.txn.Step
-	12, // 11: recant.txn.Answer.error:type_name -> recant.v1.Error
-	4,  // 12: recant.txn.Answer.vote:type_name -> recant.txn.Vote
-	5,  // 13: recant.txn.Answer.verdict:type_name -> recant.txn.Verdict
-	8,  // 14: recant.txn.Answers.answers:type_name -> recant.txn.Answer
-	11, // 15: recant.txn.Coordinators.Ended:input_type -> recant.txn.AttemptIDs
-	11, // 16: recant.txn.Coordinators.Ended:output_type -> recant.txn.AttemptIDs
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 3: recant.txn.Vote.breaches:type_name -> recant.v1.Error
+	13, // 4: recant.txn.Verdict.reads:type_name -> recant.v1.Ref
+	12, // 5: recant.txn.Verdict.refusal:type_name -> recant.v1.Error
+	0,  // 6: recant.txn.Step.op:type_name -> recant.txn.Op
+	2,  // 7: recant.txn.Step.attempt:type_name -> recant.txn.Attempt
+	3,  // 8: recant.txn.Step.want:type_name -> recant.txn.Want
+	4,  // 9: recant.txn.Step.vote:type_name -> recant.txn.Vote
+	5,  // 10: recant.txn.Step.verdict:type_name -> recant.txn.Verdict
+	6,  // 11: recant.txn.Steps.steps:type_name -> recant.txn.Step
+	12, // 12: recant.txn.Answer.error:type_name -> recant.v1.Error
+	4,  // 13: recant.txn.Answer.vote:type_name -> recant.txn.Vote
+	5,  // 14: recant.txn.Answer.verdict:type_name -> recant.txn.Verdict
+	8,  // 15: recant.txn.Answers.answers:type_name -> recant.txn.Answer
+	11, // 16: recant.txn.Coordinators.Ended:input_type -> recant.txn.AttemptIDs
+	11, // 17: recant.txn.Coordinators.Ended:output_type -> recant.txn.AttemptIDs
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txnpb_txn_proto_init() }

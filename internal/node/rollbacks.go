@@ -64,7 +64,7 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	})
 	requests := rollback.New(rollback.Deps{
 		Router: rt, Log: log, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,
-		Lookup: history, Linker: linker, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers, Unmark: indexes.UnmarkPlan,
+		Lookup: history, Linker: linker, Decider: decider, Trace: traces, Lists: lists, Planner: planner, Undone: undoers, SetMarks: indexes.SetMarks,
 	})
 	resolver := resolve.New(resolve.Deps{
 		Router: rt, Budget: b, Terms: terms, System: sys, Rollbacks: rollbacks, Suspensions: suspensions,

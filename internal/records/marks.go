@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -21,7 +22,7 @@ type Marker interface {
 	// Mark fills in the OpenConflicts of some of a group's records.
 	Mark(*replica.Replica, []*recantpb.Record) error
 	// MarkedIn returns, by place, a marked record for each of some scans and lookups that read any of a group's.
-	MarkedIn(ctx context.Context, r *replica.Replica, caller string, scans []*recantpb.ScanRange) (map[uint32]*recantpb.Record, error)
+	MarkedIn(context.Context, *replica.Replica, *wire.DeclaredScans) (map[uint32]*recantpb.Record, error)
 	// MayMark is false only if Mark would do nothing. It reads no row.
 	MayMark(*replica.Replica) bool
 	// BearsOnMarks reports whether a row of the rollbacks' table may change any.
@@ -36,7 +37,7 @@ func (noMarks) Mark(*replica.Replica, []*recantpb.Record) error { return nil }
 func (noMarks) BearsOnMarks(string) bool                        { return false }
 func (noMarks) MayMark(*replica.Replica) bool                   { return false }
 
-func (noMarks) MarkedIn(context.Context, *replica.Replica, string, []*recantpb.ScanRange) (map[uint32]*recantpb.Record, error) {
+func (noMarks) MarkedIn(context.Context, *replica.Replica, *wire.DeclaredScans) (map[uint32]*recantpb.Record, error) {
 	return nil, nil
 }
 
@@ -125,10 +126,19 @@ func (s *Records) findMarks(ctx context.Context, r *replica.Replica, req *wire.R
 const scansAtOnce = 256
 
 // MarkedIn returns, for each of some scans and lookups, a record that it read and that has a mark now, or nil.
-func (s *Records) MarkedIn(ctx context.Context, caller string, scans []*recantpb.ScanRange) ([]*recantpb.Record, error) {
+// For a caller that is blind to the past it may also return one that a lookup could have read, as the truth would tell what that record held.
+func (s *Records) MarkedIn(ctx context.Context, caller string, blind bool, scans []*recantpb.ScanRange) ([]*recantpb.Record, error) {
+	if blind && !s.router.Layout().Has(format.BlindLookups) {
+		scans, blind = slices.Clone(scans), false
+		for i, scan := range scans {
+			if scan.Field != "" {
+				scans[i] = &recantpb.ScanRange{Prefix: scan.Prefix, AsOf: scan.AsOf}
+			}
+		}
+	}
 	first := make([]*recantpb.Record, len(scans))
 	for from, marked := 0, true; from < len(scans) && marked; from += scansAtOnce {
-		replies, err := s.markedScans.CallEvery(ctx, &wire.DeclaredScans{Scans: scans[from:min(from+scansAtOnce, len(scans))], Caller: caller})
+		replies, err := s.markedScans.CallEvery(ctx, &wire.DeclaredScans{Scans: scans[from:min(from+scansAtOnce, len(scans))], Caller: caller, Blind: blind})
 		if err != nil {
 			return nil, err
 		}
@@ -151,7 +161,7 @@ func (s *Records) findMarkedScans(ctx context.Context, r *replica.Replica, req *
 	}
 	resp := &wire.MarkedScans{Marked: s.marker.MayMark(r)}
 	if resp.Marked {
-		resp.First, err = s.marker.MarkedIn(ctx, r, req.Caller, req.Scans)
+		resp.First, err = s.marker.MarkedIn(ctx, r, req)
 	}
 	return resp, err
 }

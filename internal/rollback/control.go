@@ -62,11 +62,21 @@ func (s *Rollbacks) ControlRollback(ctx context.Context, by records.Author, req 
 	}
 	status, err := s.statusAfter(ctx, newest)
 	if err == nil && newest.Mark && newest.State == record.Cancelled {
-		if err := s.unmark(ctx, newest.ID); err != nil {
+		if err := s.unmark(ctx, by, newest); err != nil {
 			return nil, system.Unfinished(err, "rollback "+newest.ID+" is cancelled, and its marks will go")
 		}
 	}
 	return status, err
+}
+
+// unmark is for a cancelled rollback. Its open conflicts must have marks of their own first. If that takes long, it is left to the driver.
+func (s *Rollbacks) unmark(ctx context.Context, by records.Author, rec *record.Record) error {
+	brief, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	if !rec.Abandoned && s.trace.Glance(brief, rec, by.After) != nil {
+		return nil //nolint:nilerr // the cancel has taken effect
+	}
+	return s.setMarks(ctx, rec.MarkOrder(true))
 }
 
 // acted returns rec with what else changes when an operator moves it to a state.

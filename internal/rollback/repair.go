@@ -84,7 +84,7 @@ func passesOf(id string) []*pb.Pass {
 func repairRecords(ctx context.Context, shards *repair.Shards, recs []*record.Record) error {
 	var names []string
 	for _, rec := range recs {
-		names = append(names, table.FenceRow(rec.ID))
+		names = append(names, table.FenceRow(rec.ID), table.MarkOrderRow(rec.ID))
 		if links := rec.Units.Links(); links != nil {
 			names = append(names, table.WholeLinksRow(links))
 		}
@@ -118,20 +118,35 @@ func repairRecord(ctx context.Context, shards *repair.Shards, rec record.Record,
 			return err
 		}
 	}
+	outdated, err := marksOutdate(&rec, groups)
+	if err != nil {
+		return err
+	}
 	state := found.stateAfter(rec.State)
 	// Its lists need it linked again. That numbers the batches afresh, under the groups' cursors, so it can decide no more.
 	if found.lostLinks || rec.Linking() && found.closedUnits {
 		state, rec.Abandoned = record.Cancelled, !found.started
 		rec.Units = &record.Units{SplitLarge: rec.Units.SplitLarge, Within: rec.Units.Within, Refusal: lostUnits}
 	}
-	if state == rec.State && !found.overtaken && !found.lostLinks {
+	if state == rec.State && !found.overtaken && !found.lostLinks && !outdated {
 		return nil
 	}
 	if state != rec.State {
 		rec.Totals = record.Totals{}
 	}
-	_, err := shards.Put(ctx, rec.Key(), rec.Version, rec.In(state).Document, "a recovery may have lost some of its work or its orders")
+	_, err = shards.Put(ctx, rec.Key(), rec.Version, rec.In(state).Document, "a recovery may have lost some of its work or its orders")
 	return err
+}
+
+// marksOutdate reports whether some group would pass over the record's order about marks, as it has obeyed that of a lost version.
+func marksOutdate(rec *record.Record, groups map[cluster.GroupID]repair.Rows) (bool, error) {
+	for _, rows := range groups {
+		last, err := table.ReadMarkOrder(rows, rec.ID)
+		if err != nil || last.GetVersion() > uint64(rec.Version) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // joinedSince reports whether a group has taken no part in a finished pass. It has no tally, and no gap that could have
@@ -194,7 +209,7 @@ func replaceLost(ctx context.Context, shards *repair.Shards, id string) error {
 	for _, g := range shards.Layout.AllGroups() {
 		edits.Add(g, store.Rollbacks, table.IndexList+id, table.VersionValue(0))
 		if shards.Layout.Has(format.MarkedPlans) {
-			edits.Add(g, store.Rollbacks, table.UnmarkedRow(id), []byte{1})
+			edits.Add(g, store.Rollbacks, table.MarkOrderRow(id), table.MarkOrderValue(&pb.MarkOrder{Ended: true}))
 		}
 	}
 	if err := shards.Set(ctx, edits); err != nil {

@@ -41,6 +41,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/plan"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
+	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 	"github.com/harbor-mutual/recant/internal/rollback/tracer"
 	"github.com/harbor-mutual/recant/internal/rollback/undone"
 	"github.com/harbor-mutual/recant/internal/suspension"
@@ -62,8 +63,8 @@ type Deps struct {
 	Lists       *list.Lists
 	Planner     *plan.Planner
 	Undone      *undone.Registry
-	// Unmark ends a plan's marks.
-	Unmark func(ctx context.Context, id string) error
+	// SetMarks begins or ends a plan's marks.
+	SetMarks func(context.Context, *pb.MarkOrder) error
 }
 
 // Rollbacks answers requests about rollbacks. It has no state, and its callers have already been authorized.
@@ -80,13 +81,13 @@ type Rollbacks struct {
 	lists       *list.Lists
 	planner     *plan.Planner
 	undone      *undone.Registry
-	unmark      func(ctx context.Context, id string) error
+	setMarks    func(context.Context, *pb.MarkOrder) error
 	survey      *route.Method[*recantpb.ListRollbacksRequest, *recantpb.ListRollbacksResponse]
 }
 
 // New returns a node's Rollbacks.
 func New(d Deps) *Rollbacks {
-	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Linker, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, d.Unmark, nil}
+	s := &Rollbacks{d.Router, d.Log, d.System, d.Rollbacks, d.Suspensions, d.Lookup, d.Linker, d.Decider, d.Trace, d.Lists, d.Planner, d.Undone, d.SetMarks, nil}
 	s.survey = route.Register(d.Router, "rollback.survey", route.Leader, s.handleSurvey)
 	return s
 }

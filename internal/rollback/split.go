@@ -67,7 +67,7 @@ func (s *Splitter) Split(row store.Row) error {
 	case under(table.LinkRows(id)) && strings.HasPrefix(id, idPrefix) && table.IsTieRow(row.Key):
 		return s.splitTies(row)
 	case under(table.SuspensionRow("")), under(table.LinkRows(id)), under(table.IndexList), row.Key == table.FenceRow(id), row.Key == table.CaughtUpRow(id),
-		under(table.TargetRows(&pb.Pass{Id: id, Dry: true})), row.Key == table.MarkingRow, row.Key == table.UnmarkedRow(id):
+		under(table.TargetRows(&pb.Pass{Id: id, Dry: true})), row.Key == table.MarkingRow, row.Key == table.MarkOrderRow(id):
 		for heir := range s.heirs {
 			s.give(heir, row)
 		}

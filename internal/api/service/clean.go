@@ -143,7 +143,7 @@ func (s *Service) marksInScans(ctx context.Context, c Caller, items cleaning) (m
 			}
 		}
 	}
-	first, err := s.deps.Records.MarkedIn(ctx, c.author().Caller(), distinct)
+	first, err := s.deps.Records.MarkedIn(ctx, c.author().Caller(), !slices.ContainsFunc(reviewers, c.claims.Has), distinct)
 	for i, record := range first {
 		scanned[change.ScanOf(distinct[i])] = record
 	}

@@ -26,7 +26,7 @@ type Records interface {
 	Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error)
 	Scan(ctx context.Context, by records.Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error)
 	AddMarks(ctx context.Context, caller string, records []*recantpb.Record) error
-	MarkedIn(ctx context.Context, caller string, scans []*recantpb.ScanRange) ([]*recantpb.Record, error)
+	MarkedIn(ctx context.Context, caller string, blind bool, scans []*recantpb.ScanRange) ([]*recantpb.Record, error)
 }
 
 // Audits pages through history.

@@ -26,6 +26,10 @@ const (
 
 	// MarkedPlans adds plans that mark their damage, with their rows and calls, and if_clean on writes.
 	MarkedPlans Feature = 5
+	// MarkOrders gives the order to mark a version, so that a plan's marks can come back after they have ended.
+	MarkOrders Feature = 6
+	// BlindLookups has if_clean judge a lookup without the past values that its caller may not read.
+	BlindLookups Feature = 6
 	// LargeRepairs lets a transaction that settles conflicts have as many writes as a linked set has keys.
 	LargeRepairs Feature = 5
 	// RetracedPlans is a second trace of each plan that was made before format 4.

@@ -34,6 +34,8 @@ type Index struct {
 	rollbacks *record.Store
 	merges    func(*pb.Scope) Merges
 
+	setMarks *route.Method[*pb.MarkOrder, *pb.Stamp]
+	// These stand for setMarks before format 6.
 	markPlan, unmarkPlan *route.Method[*pb.Pass, *pb.Stamp]
 
 	keeper *keeper
@@ -85,6 +87,7 @@ func New(rt *route.Router, host *replica.Host, recs *records.Records, rollbacks 
 		})
 		return st
 	})
+	s.setMarks = route.Register(rt, "marks.Set", route.Leader, s.handleSetMarks)
 	s.markPlan = route.Register(rt, "marks.MarkPlan", route.Leader, s.handleMarkPlan)
 	s.unmarkPlan = route.Register(rt, "marks.UnmarkPlan", route.Leader, s.handleUnmarkPlan)
 	recs.MarkWith(s)

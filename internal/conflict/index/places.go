@@ -19,6 +19,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/fieldrange"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/rollback/fieldtaint"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/store"
@@ -59,6 +60,8 @@ type places struct {
 	keys           map[string]bool
 	// byPlace is by sort key and then key.
 	byPlace btree.Map[string, place]
+	// moved has the keys with a place other than their present one, each with the first moment at which any lookup read it damaged.
+	moved btree.Map[string, hlc.Timestamp]
 	// unplaced are the keys that have yet to be read, each from a version on. So a call that runs out of time leaves its work to the next.
 	unplaced map[string]hlc.Timestamp
 }
@@ -80,7 +83,7 @@ func (b *placesByField) of(source string, lookup change.Scan, catalog *fieldinde
 	if b.all == nil {
 		b.all = map[placesName]*places{}
 	}
-	if !slices.ContainsFunc(catalog.Indexes, func(x fieldindex.Index) bool { return x.Prefix == name.prefix && x.Field == name.field }) {
+	if !isIndexed(lookup, catalog) {
 		if last := b.all[b.unindexed]; last != nil {
 			last.expiry.Stop()
 			delete(b.all, b.unindexed)
@@ -95,8 +98,13 @@ func (b *placesByField) of(source string, lookup change.Scan, catalog *fieldinde
 	return b.all[name]
 }
 
+func isIndexed(lookup change.Scan, catalog *fieldindex.Catalog) bool {
+	return slices.ContainsFunc(catalog.Indexes, func(x fieldindex.Index) bool { return x.Prefix == lookup.Prefix && x.Field == lookup.Field })
+}
+
 // keysReadBy yields the damaged keys that a lookup read, among some that no longer are. The caller must have no turn of the budget.
-func (p *places) keysReadBy(ctx context.Context, d damage, lookup change.Scan) (iter.Seq2[string, error], error) {
+// With blind, all that have moved come first, so that their past places make no difference.
+func (p *places) keysReadBy(ctx context.Context, d damage, lookup change.Scan, blind bool) (iter.Seq2[string, error], error) {
 	if err := p.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -107,8 +115,18 @@ func (p *places) keysReadBy(ctx context.Context, d damage, lookup change.Scan) (
 	if err := p.place(d, lookup.Field); err != nil {
 		return nil, err
 	}
-	all, within := p.byPlace.Copy(), fieldrange.Of(lookup.Proto())
+	all, moved, within := p.byPlace.Copy(), p.moved.Copy(), fieldrange.Of(lookup.Proto())
 	return func(yield func(string, error) bool) {
+		more := true
+		if blind {
+			moved.Scan(func(key string, from hlc.Timestamp) bool {
+				more = from > lookup.AsOf || yield(key, nil)
+				return more
+			})
+		}
+		if !more {
+			return
+		}
 		all.Ascend(within.Low, func(name string, at place) bool {
 			return name < within.High && (at.from > lookup.AsOf || yield(at.key, nil))
 		})
@@ -158,6 +176,7 @@ func (p *places) noteChanges(d damage, lookup change.Scan) error {
 func (p *places) begin(d damage, lookup change.Scan, now hlc.Timestamp) error {
 	p.keys, p.unplaced = map[string]bool{}, map[string]hlc.Timestamp{}
 	p.byPlace.Clear()
+	p.moved.Clear()
 	for h, err := range d.histories(lookup) {
 		if err != nil {
 			p.keys = nil
@@ -173,9 +192,16 @@ func (p *places) add(h *trace.History) { p.keys[h.Key], p.unplaced[h.Key] = true
 
 // place reads the history of the unplaced keys.
 func (p *places) place(d damage, field string) error {
-	var key string
+	path, pathErr := jsondoc.ParseName(field)
+	var key, present string
+	var failed error
 	keys := func(yield func(string, []fieldtaint.Spell) bool) {
 		for key = range maps.Keys(p.unplaced) {
+			var head store.Record
+			if head, failed = d.group.Record(key, hlc.Max); failed != nil {
+				return
+			}
+			present = fieldtaint.SortKey(head.Value, path)
 			if !yield(key, []fieldtaint.Spell{{From: p.unplaced[key], Until: hlc.Max}}) {
 				return
 			}
@@ -183,10 +209,16 @@ func (p *places) place(d damage, field string) error {
 		}
 		p.unplaced = map[string]hlc.Timestamp{} // a map does not shrink
 	}
-	return fieldtaint.Places(fieldtaint.Case{History: d.group, Keys: keys, Pace: d.step}, field, hlc.Max, func(sortKey string, from, _ hlc.Timestamp) {
+	err := fieldtaint.Places(fieldtaint.Case{History: d.group, Keys: keys, Pace: d.step}, field, hlc.Max, func(sortKey string, from, _ hlc.Timestamp) {
 		name := sortKey + key
-		if had, ok := p.byPlace.Get(name); !ok || from < had.from {
+		if had, ok := p.byPlace.Get(name); ok && had.from <= from {
+			from = had.from
+		} else {
 			p.byPlace.Set(name, place{name[len(sortKey):], from})
 		}
+		if first, ok := p.moved.Get(key); sortKey != present && (!ok || from < first) {
+			p.moved.Set(key, from)
+		}
 	})
+	return cmp.Or(pathErr, err, failed)
 }

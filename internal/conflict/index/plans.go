@@ -4,7 +4,8 @@ package index
 // and are on every damaged key, listed or not. Once it is started, each revert takes its key's mark off, and the real pass's
 // index, which goes on from the plan's, has the rest of the news. When the rollback ends, they all go.
 //
-// A group is told to begin and to end by rows. An end is final, so those orders may come late, twice or out of turn.
+// A group is told to begin and to end by orders that have the version of the rollback's record, so they may come late, twice or out of turn.
+// Before format 6 they have none, and an end is final.
 
 import (
 	"cmp"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/conflict/marks"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/rollback/decide"
@@ -22,21 +24,22 @@ import (
 	"github.com/harbor-mutual/recant/internal/system/setting"
 )
 
-// MarkPlan returns once every group marks what a plan has saved so far. They go on to mark what it saves later.
-func (s *Index) MarkPlan(ctx context.Context, id string) error {
-	_, err := s.markPlan.CallEvery(ctx, &pb.Pass{Id: id, Dry: true})
-	return err
-}
-
-// UnmarkPlan returns once a plan's marks are gone for good.
-func (s *Index) UnmarkPlan(ctx context.Context, id string) error {
-	_, err := s.unmarkPlan.CallEvery(ctx, &pb.Pass{Id: id, Dry: true})
+// SetMarks returns once every group has obeyed an order, or a later one. One that marks has then marked what the plan has saved so far.
+func (s *Index) SetMarks(ctx context.Context, o *pb.MarkOrder) (err error) {
+	switch plan := (&pb.Pass{Id: o.GetId(), Dry: true}); {
+	case s.rt.Layout().Has(format.MarkOrders):
+		_, err = s.setMarks.CallEvery(ctx, o)
+	case o.GetEnded():
+		_, err = s.unmarkPlan.CallEvery(ctx, plan)
+	default:
+		_, err = s.markPlan.CallEvery(ctx, plan)
+	}
 	return err
 }
 
 func hasEnded(rows table.Reader, id string) (bool, error) {
-	row, err := rows.Row(store.Rollbacks, table.UnmarkedRow(id))
-	return row != nil, err
+	o, err := table.ReadMarkOrder(rows, id)
+	return o.GetEnded(), err
 }
 
 // markingPlans returns a group's.
@@ -52,32 +55,46 @@ func markingPlans(rows table.Reader) (ids []string, _ error) {
 }
 
 func (s *Index) handleMarkPlan(ctx context.Context, r *replica.Replica, plan *pb.Pass) (*pb.Stamp, error) {
-	var others []string
-	return s.obey(ctx, r, func(v setting.View) (_ bool, err error) {
-		others, err = markingPlans(v)
-		ended, endedErr := hasEnded(v, plan.GetId())
-		return ended || slices.Contains(others, plan.GetId()), cmp.Or(err, endedErr)
-	}, func(w *store.Writer) {
-		w.SetRow(store.Rollbacks, table.MarkingRow, []byte(strings.Join(append(others, plan.GetId()), " ")))
-	})
+	return s.handleSetMarks(ctx, r, &pb.MarkOrder{Id: plan.GetId()})
 }
 
 func (s *Index) handleUnmarkPlan(ctx context.Context, r *replica.Replica, plan *pb.Pass) (*pb.Stamp, error) {
-	return s.obey(ctx, r, func(v setting.View) (bool, error) { return hasEnded(v, plan.GetId()) },
-		func(w *store.Writer) { w.SetRow(store.Rollbacks, table.UnmarkedRow(plan.GetId()), []byte{1}) })
+	return s.handleSetMarks(ctx, r, &pb.MarkOrder{Id: plan.GetId(), Ended: true})
 }
 
-// obey is setting.Once, and then waits for the replica's marks to follow.
-func (s *Index) obey(ctx context.Context, r *replica.Replica, obeyed func(setting.View) (bool, error), obey func(*store.Writer)) (*pb.Stamp, error) {
-	if err := setting.Once(ctx, r, obeyed, obey); err != nil {
+// handleSetMarks also waits for the replica's marks to follow.
+func (s *Index) handleSetMarks(ctx context.Context, r *replica.Replica, o *pb.MarkOrder) (*pb.Stamp, error) {
+	var marking []string
+	obeyed := func(v setting.View) (_ bool, err error) {
+		marking, err = markingPlans(v)
+		last, lastErr := table.ReadMarkOrder(v, o.GetId())
+		return !supersedes(o, last, slices.Contains(marking, o.GetId())), cmp.Or(err, lastErr)
+	}
+	err := setting.Once(ctx, r, obeyed, func(w *store.Writer) {
+		if o.GetEnded() || o.GetVersion() != 0 {
+			w.SetRow(store.Rollbacks, table.MarkOrderRow(o.GetId()), table.MarkOrderValue(o))
+		}
+		if !o.GetEnded() && !slices.Contains(marking, o.GetId()) {
+			w.SetRow(store.Rollbacks, table.MarkingRow, []byte(strings.Join(append(marking, o.GetId()), " ")))
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	s.keeper.of(r).current(ctx)
 	return &pb.Stamp{}, ctx.Err()
 }
 
+// supersedes reports whether an order is news to a group. last may be nil.
+func supersedes(o, last *pb.MarkOrder, marking bool) bool {
+	if o.GetVersion() != last.GetVersion() {
+		return o.GetVersion() > last.GetVersion()
+	}
+	return !last.GetEnded() && (o.GetEnded() || !marking)
+}
+
 // The rows of plans that bear on marks begin so, after a rollback's ID.
-var planIndexRows, decisionRows, unmarkedRow = table.IndexRows(&pb.Pass{Dry: true}), table.DecisionRows(&pb.Pass{}), table.UnmarkedRow("")
+var planIndexRows, decisionRows, markOrderRow = table.IndexRows(&pb.Pass{Dry: true}), table.DecisionRows(&pb.Pass{}), table.MarkOrderRow("")
 
 // plans returns those whose rows the feed takes.
 func (f *follower) plans() []string {
@@ -89,7 +106,7 @@ func (f *follower) plans() []string {
 
 func (f *follower) bearsOnPlans(row string) bool {
 	id, rest := cutID(row)
-	return row == table.MarkingRow || rest == unmarkedRow && strings.HasPrefix(id, table.IDPrefix) ||
+	return row == table.MarkingRow || rest == markOrderRow && strings.HasPrefix(id, table.IDPrefix) ||
 		slices.Contains(f.plans(), id) && (strings.HasPrefix(rest, planIndexRows) || strings.HasPrefix(rest, decisionRows))
 }
 
@@ -147,7 +164,7 @@ func (f *follower) takePlans(row store.Row, step func() error) error {
 	id, rest := cutID(row.Key)
 	s, marking := f.sources[marks.OfPlan(id)]
 	switch {
-	case row.Key == table.MarkingRow || rest == unmarkedRow:
+	case row.Key == table.MarkingRow || rest == markOrderRow:
 		return f.followPlans(step)
 	case !marking:
 		return nil

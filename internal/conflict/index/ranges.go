@@ -10,13 +10,14 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
+	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/rollback/trace"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // MarkedIn implements records.Marker.
-func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, caller string, scans []*recantpb.ScanRange) (map[uint32]*recantpb.Record, error) {
+func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, req *wire.DeclaredScans) (map[uint32]*recantpb.Record, error) {
 	st, err := s.states.Of(r)
 	if err != nil {
 		return nil, err
@@ -25,7 +26,7 @@ func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, caller string,
 	if err != nil {
 		return nil, err
 	}
-	job := s.budget.Start(budget.Query, caller)
+	job := s.budget.Start(budget.Query, req.Caller)
 	defer job.Pause()
 	first := map[uint32]*recantpb.Record{}
 	for _, name := range names {
@@ -34,15 +35,16 @@ func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, caller string,
 			return nil, err
 		}
 		d := damage{index, r.Store(), func() error { return job.Step(ctx) }}
-		for i, declared := range scans {
+		for i, declared := range req.Scans {
 			if first[uint32(i)] != nil || index.whole == 0 {
 				continue
 			}
 			scan := change.ScanOf(declared)
 			keys := d.keysIn(scan)
-			if scan.IsLookup() {
+			// Nobody has looked up a field with no index, and the names of a record's past fields are no less secret than their values.
+			if scan.IsLookup() && (!req.Blind || isIndexed(scan, d.group.Catalog())) {
 				job.Pause()
-				if keys, err = st.places.of(name, scan, d.group.Catalog()).keysReadBy(ctx, d, scan); err != nil {
+				if keys, err = st.places.of(name, scan, d.group.Catalog()).keysReadBy(ctx, d, scan, req.Blind); err != nil {
 					return nil, err
 				}
 			}

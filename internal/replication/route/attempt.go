@@ -143,11 +143,16 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *reply
 	}
 	meter := run(ctx, sound)
 
-	reply := &reply{meter: meter, repeatable: m.mode&Writes == 0}
+	reply, room := &reply{meter: meter, repeatable: m.mode&Writes == 0}, peer.MaxPayloadBytes
 	for _, t := range tasks {
 		part := &wire.Part{Group: uint32(t.group), Elsewhere: t.elsewhere}
 		if t.err == nil {
 			part.Body, t.err = t.resp.MarshalVT()
+		}
+		if len(part.Body) > room { // the caller would take a message that is too large for a node that does not answer
+			part.Body, t.err = nil, m.tooLarge(len(part.Body))
+		} else {
+			room -= len(part.Body)
 		}
 		if part.Error = recantpb.AsError(t.err, recantpb.Code_CODE_UNAVAILABLE); t.elsewhere && !awaitsHeir(t.err) {
 			part.Error = recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "%s", describe(t.err))
@@ -161,6 +166,14 @@ func (m *Method[Req, Resp]) serve(ctx context.Context, call *wire.Bundle) *reply
 		reply.Parts = append(reply.Parts, part)
 	}
 	return reply
+}
+
+func (m *Method[Req, Resp]) tooLarge(bytes int) error {
+	code := recantpb.Code_CODE_UNAVAILABLE
+	if m.mode&Writes != 0 {
+		code = recantpb.Code_CODE_OUTCOME_UNKNOWN
+	}
+	return recantpb.Errorf(code, "a shard's answer to %s takes %d bytes, which do not fit a message between nodes", m.name, bytes)
 }
 
 // checkRange keeps a group from answering for shards other than those that the caller will count as covered.

@@ -86,9 +86,11 @@ func (x *MarkedStamp) GetOpen() []*recantpb.Record {
 
 // DeclaredScans asks a leader which of some scans and lookups read a record that has a mark now. It is from format 5.
 type DeclaredScans struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scans         []*recantpb.ScanRange  `protobuf:"bytes,1,rep,name=scans,proto3" json:"scans,omitempty"`
-	Caller        string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Scans  []*recantpb.ScanRange  `protobuf:"bytes,1,rep,name=scans,proto3" json:"scans,omitempty"`
+	Caller string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From format 6: the caller may not read the past, so no answer may depend on what a record held then.
+	Blind         bool `protobuf:"varint,3,opt,name=blind,proto3" json:"blind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *DeclaredScans) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *DeclaredScans) GetBlind() bool {
+	if x != nil {
+		return x.Blind
+	}
+	return false
 }
 
 type MarkedScans struct {
@@ -199,10 +208,11 @@ const file_internal_replication_wire_marks_proto_rawDesc = "" +
 	"\vMarkedStamp\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x06R\x02at\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\bR\x06marked\x12%\n" +
-	"\x04open\x18\x03 \x03(\v2\x11.recant.v1.RecordR\x04open\"S\n" +
+	"\x04open\x18\x03 \x03(\v2\x11.recant.v1.RecordR\x04open\"i\n" +
 	"\rDeclaredScans\x12*\n" +
 	"\x05scans\x18\x01 \x03(\v2\x14.recant.v1.ScanRangeR\x05scans\x12\x16\n" +
-	"\x06caller\x18\x02 \x01(\tR\x06caller\"\xad\x01\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x14\n" +
+	"\x05blind\x18\x03 \x01(\bR\x05blind\"\xad\x01\n" +
 	"\vMarkedScans\x12\x16\n" +
 	"\x06marked\x18\x01 \x01(\bR\x06marked\x129\n" +
 	"\x05first\x18\x02 \x03(\v2#.recant.wire.MarkedScans.FirstEntryR\x05first\x1aK\n" +

@@ -40,12 +40,20 @@ func (s *driver) followCancelled(ctx context.Context, lead *term.Term, rec *reco
 	if err != nil {
 		return err
 	}
+	ended := max(rec.Version, decided)
+	if rec.Mark { // the open conflicts must have marks of their own before the plan's go
+		if err := t.Await(ctx, ended, true); err != nil {
+			return err
+		} else if err := s.setMarks(ctx, rec, true); err != nil {
+			return err
+		}
+	}
 	for began := time.Now(); t.Progress().Through < rec.Cut && time.Since(began) < restAfterCancel; {
 		if !wait.Sleep(ctx, quietFor) {
 			return ctx.Err()
 		}
 	}
-	return s.follow(ctx, lead, rec, max(rec.Version, decided))
+	return s.follow(ctx, lead, rec, ended)
 }
 
 // follow keeps the trace moving for a rollback that had ended by a time. It never finishes, since a write may declare a

@@ -150,10 +150,15 @@ type step struct {
 
 func (c Case) sortKeyAt(version hlc.Timestamp, path []string) (string, error) {
 	value, err := c.History.Value(version)
+	return SortKey(value, path), err
+}
+
+// SortKey returns a value's place by a field, or "" if it has none.
+func SortKey(value []byte, path []string) string {
 	if value == nil {
-		return "", err
+		return ""
 	}
-	return string(jsondoc.AppendSortKey(nil, jsondoc.FieldAt(value, path))), err
+	return string(jsondoc.AppendSortKey(nil, jsondoc.FieldAt(value, path)))
 }
 
 // begin takes the version before the first taint, which may be zero.

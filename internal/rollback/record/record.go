@@ -145,3 +145,8 @@ func (r *Record) In(state recantpb.RollbackState) Record {
 
 // CreatedAt returns the cut.
 func (r *Record) CreatedAt() hlc.Timestamp { return r.Cut }
+
+// MarkOrder returns this version's order to mark its damage, or to end that.
+func (r *Record) MarkOrder(ended bool) *pb.MarkOrder {
+	return &pb.MarkOrder{Id: r.ID, Version: uint64(r.Version), Ended: ended}
+}

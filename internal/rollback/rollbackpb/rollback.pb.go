@@ -82,7 +82,7 @@ func (x StepRequest_Do) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepRequest_Do.Descriptor instead.
 func (StepRequest_Do) EnumDescriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Pass names one run over a rollback's targets: the dry one or the real one. Each has its own rows.
@@ -165,6 +165,68 @@ func (x *Pass) GetAgain() bool {
 	return false
 }
 
+// MarkOrder says, from format 6, whether a plan marks its damage as of one version of its record.
+type MarkOrder struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// A pass ends its marks just before its record says so. So of two orders of one version, this is the later.
+	Ended         bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkOrder) Reset() {
+	*x = MarkOrder{}
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkOrder) ProtoMessage() {}
+
+func (x *MarkOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkOrder.ProtoReflect.Descriptor instead.
+func (*MarkOrder) Descriptor() ([]byte, []int) {
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MarkOrder) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *MarkOrder) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MarkOrder) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 // Targets is what a group needs in order to tell a target from any other change.
 type Targets struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +240,7 @@ type Targets struct {
 
 func (x *Targets) Reset() {
 	*x = Targets{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[1]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +252,7 @@ func (x *Targets) String() string {
 func (*Targets) ProtoMessage() {}
 
 func (x *Targets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[1]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +265,7 @@ func (x *Targets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Targets.ProtoReflect.Descriptor instead.
 func (*Targets) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{1}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Targets) GetSelect() *recantpb.Selector {
@@ -246,7 +308,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +320,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[2]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +333,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{2}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Links) GetRows() string {
@@ -322,7 +384,7 @@ type JoinedField struct {
 
 func (x *JoinedField) Reset() {
 	*x = JoinedField{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +396,7 @@ func (x *JoinedField) String() string {
 func (*JoinedField) ProtoMessage() {}
 
 func (x *JoinedField) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[3]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +409,7 @@ func (x *JoinedField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedField.ProtoReflect.Descriptor instead.
 func (*JoinedField) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{3}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JoinedField) GetPrefix() string {
@@ -390,7 +452,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +464,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[4]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +477,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{4}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Author) GetActor() string {
@@ -476,7 +538,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +550,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[5]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +563,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tally) GetCursor() uint64 {
@@ -640,7 +702,7 @@ type UnitOfBatch struct {
 
 func (x *UnitOfBatch) Reset() {
 	*x = UnitOfBatch{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +714,7 @@ func (x *UnitOfBatch) String() string {
 func (*UnitOfBatch) ProtoMessage() {}
 
 func (x *UnitOfBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[6]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +727,7 @@ func (x *UnitOfBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnitOfBatch.ProtoReflect.Descriptor instead.
 func (*UnitOfBatch) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnitOfBatch) GetBatch() uint32 {
@@ -698,7 +760,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +772,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[7]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +785,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decisions) GetEdited() []string {
@@ -784,7 +846,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +858,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[8]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +871,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DecideRequest) GetPass() *Pass {
@@ -867,7 +929,7 @@ type TallyRequest struct {
 
 func (x *TallyRequest) Reset() {
 	*x = TallyRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +941,7 @@ func (x *TallyRequest) String() string {
 func (*TallyRequest) ProtoMessage() {}
 
 func (x *TallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[9]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +954,7 @@ func (x *TallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyRequest.ProtoReflect.Descriptor instead.
 func (*TallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{9}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TallyRequest) GetPass() *Pass {
@@ -930,7 +992,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1004,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[10]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1017,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{10}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutcomesRequest) GetPass() *Pass {
@@ -1011,7 +1073,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1085,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[11]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1098,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{11}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutcomesResponse) GetKeys() []*recantpb.KeyOutcome {
@@ -1062,7 +1124,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1136,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[12]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1149,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stamp) GetStamp() uint64 {
@@ -1166,7 +1228,7 @@ type StepRequest struct {
 
 func (x *StepRequest) Reset() {
 	*x = StepRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *StepRequest) String() string {
 func (*StepRequest) ProtoMessage() {}
 
 func (x *StepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[13]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *StepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
 func (*StepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StepRequest) GetDo() StepRequest_Do {
@@ -1452,7 +1514,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1526,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[14]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1539,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *News) GetName() uint64 {
@@ -1505,7 +1567,7 @@ type Gift struct {
 
 func (x *Gift) Reset() {
 	*x = Gift{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1579,7 @@ func (x *Gift) String() string {
 func (*Gift) ProtoMessage() {}
 
 func (x *Gift) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[15]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1592,7 @@ func (x *Gift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift.ProtoReflect.Descriptor instead.
 func (*Gift) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Gift) GetEntry() *News {
@@ -1588,7 +1650,7 @@ type StepResponse struct {
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1662,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[16]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1675,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StepResponse) GetPending() bool {
@@ -1776,7 +1838,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1850,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[17]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1863,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{17}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Repair) GetCommit() uint64 {
@@ -1837,7 +1899,7 @@ type RepairRead struct {
 
 func (x *RepairRead) Reset() {
 	*x = RepairRead{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1911,7 @@ func (x *RepairRead) String() string {
 func (*RepairRead) ProtoMessage() {}
 
 func (x *RepairRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[18]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1924,7 @@ func (x *RepairRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRead.ProtoReflect.Descriptor instead.
 func (*RepairRead) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{18}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairRead) GetKey() string {
@@ -1896,7 +1958,7 @@ type RepairReads struct {
 
 func (x *RepairReads) Reset() {
 	*x = RepairReads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1970,7 @@ func (x *RepairReads) String() string {
 func (*RepairReads) ProtoMessage() {}
 
 func (x *RepairReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[19]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1983,7 @@ func (x *RepairReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReads.ProtoReflect.Descriptor instead.
 func (*RepairReads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{19}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairReads) GetRollback() string {
@@ -1950,7 +2012,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2024,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[20]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2037,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{20}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reads) GetRange() uint32 {
@@ -2004,7 +2066,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2078,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[21]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2091,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{21}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Verdict) GetScan() uint32 {
@@ -2056,7 +2118,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2130,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[22]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2143,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{22}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Extent) GetChanges() int64 {
@@ -2100,7 +2162,7 @@ type Refs struct {
 
 func (x *Refs) Reset() {
 	*x = Refs{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2174,7 @@ func (x *Refs) String() string {
 func (*Refs) ProtoMessage() {}
 
 func (x *Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[23]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2187,7 @@ func (x *Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refs.ProtoReflect.Descriptor instead.
 func (*Refs) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{23}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refs) GetRefs() []*recantpb.Ref {
@@ -2146,7 +2208,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2220,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[24]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2233,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{24}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Range) GetAfter() uint64 {
@@ -2204,7 +2266,7 @@ type ExpandRequest struct {
 
 func (x *ExpandRequest) Reset() {
 	*x = ExpandRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2278,7 @@ func (x *ExpandRequest) String() string {
 func (*ExpandRequest) ProtoMessage() {}
 
 func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[25]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2291,7 @@ func (x *ExpandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandRequest.ProtoReflect.Descriptor instead.
 func (*ExpandRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{25}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpandRequest) GetTargets() *Targets {
@@ -2292,7 +2354,7 @@ type ExpandResponse struct {
 
 func (x *ExpandResponse) Reset() {
 	*x = ExpandResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2366,7 @@ func (x *ExpandResponse) String() string {
 func (*ExpandResponse) ProtoMessage() {}
 
 func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[26]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2379,7 @@ func (x *ExpandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpandResponse.ProtoReflect.Descriptor instead.
 func (*ExpandResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{26}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExpandResponse) GetChanges() []*recantpb.Change {
@@ -2356,7 +2418,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2430,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[27]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2443,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{27}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -2456,7 +2518,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2530,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[28]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2543,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{28}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PutResponse) GetRaced() bool {
@@ -2526,7 +2588,7 @@ type DatedRequest struct {
 
 func (x *DatedRequest) Reset() {
 	*x = DatedRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2600,7 @@ func (x *DatedRequest) String() string {
 func (*DatedRequest) ProtoMessage() {}
 
 func (x *DatedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[29]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2613,7 @@ func (x *DatedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedRequest.ProtoReflect.Descriptor instead.
 func (*DatedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{29}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DatedRequest) GetFolder() string {
@@ -2593,7 +2655,7 @@ type DatedResponse struct {
 
 func (x *DatedResponse) Reset() {
 	*x = DatedResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2667,7 @@ func (x *DatedResponse) String() string {
 func (*DatedResponse) ProtoMessage() {}
 
 func (x *DatedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[30]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2680,7 @@ func (x *DatedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedResponse.ProtoReflect.Descriptor instead.
 func (*DatedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{30}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DatedResponse) GetPlaces() []*recantpb.Ref {
@@ -2650,7 +2712,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2724,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[31]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2737,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{31}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectRequest) GetPass() *Pass {
@@ -2721,7 +2783,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2795,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[32]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2808,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{32}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InspectResponse) GetNext() string {
@@ -2788,7 +2850,7 @@ type Undoers struct {
 
 func (x *Undoers) Reset() {
 	*x = Undoers{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2862,7 @@ func (x *Undoers) String() string {
 func (*Undoers) ProtoMessage() {}
 
 func (x *Undoers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[33]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2875,7 @@ func (x *Undoers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undoers.ProtoReflect.Descriptor instead.
 func (*Undoers) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{33}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Undoers) GetId() string {
@@ -2843,7 +2905,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2917,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[34]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2930,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{34}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TraceRequest) GetPass() *Pass {
@@ -2910,7 +2972,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2984,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[35]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +2997,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{35}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TraceResponse) GetReached() bool {
@@ -2991,7 +3053,7 @@ type ConflictRequest struct {
 
 func (x *ConflictRequest) Reset() {
 	*x = ConflictRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3065,7 @@ func (x *ConflictRequest) String() string {
 func (*ConflictRequest) ProtoMessage() {}
 
 func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[36]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3078,7 @@ func (x *ConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictRequest.ProtoReflect.Descriptor instead.
 func (*ConflictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{36}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ConflictRequest) GetPass() *Pass {
@@ -3054,7 +3116,7 @@ type ConflictResponse struct {
 
 func (x *ConflictResponse) Reset() {
 	*x = ConflictResponse{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3128,7 @@ func (x *ConflictResponse) String() string {
 func (*ConflictResponse) ProtoMessage() {}
 
 func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[37]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3141,7 @@ func (x *ConflictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictResponse.ProtoReflect.Descriptor instead.
 func (*ConflictResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{37}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ConflictResponse) GetConflict() *recantpb.Conflict {
@@ -3122,7 +3184,7 @@ type SharedKey struct {
 
 func (x *SharedKey) Reset() {
 	*x = SharedKey{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3196,7 @@ func (x *SharedKey) String() string {
 func (*SharedKey) ProtoMessage() {}
 
 func (x *SharedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[38]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3209,7 @@ func (x *SharedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedKey.ProtoReflect.Descriptor instead.
 func (*SharedKey) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{38}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SharedKey) GetKey() string {
@@ -3190,7 +3252,7 @@ type Sway struct {
 
 func (x *Sway) Reset() {
 	*x = Sway{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3264,7 @@ func (x *Sway) String() string {
 func (*Sway) ProtoMessage() {}
 
 func (x *Sway) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[39]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3277,7 @@ func (x *Sway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sway.ProtoReflect.Descriptor instead.
 func (*Sway) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{39}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sway) GetKey() string {
@@ -3277,7 +3339,7 @@ type Sways struct {
 
 func (x *Sways) Reset() {
 	*x = Sways{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[40]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3351,7 @@ func (x *Sways) String() string {
 func (*Sways) ProtoMessage() {}
 
 func (x *Sways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[40]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3364,7 @@ func (x *Sways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sways.ProtoReflect.Descriptor instead.
 func (*Sways) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{40}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sways) GetSways() []*Sway {
@@ -3325,7 +3387,7 @@ type SwaysRequest struct {
 
 func (x *SwaysRequest) Reset() {
 	*x = SwaysRequest{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[41]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3399,7 @@ func (x *SwaysRequest) String() string {
 func (*SwaysRequest) ProtoMessage() {}
 
 func (x *SwaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[41]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3412,7 @@ func (x *SwaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwaysRequest.ProtoReflect.Descriptor instead.
 func (*SwaysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{41}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SwaysRequest) GetRollback() string {
@@ -3393,7 +3455,7 @@ type Swayed struct {
 
 func (x *Swayed) Reset() {
 	*x = Swayed{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[42]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3467,7 @@ func (x *Swayed) String() string {
 func (*Swayed) ProtoMessage() {}
 
 func (x *Swayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[42]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3480,7 @@ func (x *Swayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swayed.ProtoReflect.Descriptor instead.
 func (*Swayed) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{42}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Swayed) GetLastSway() uint64 {
@@ -3445,7 +3507,7 @@ type Gift_Row struct {
 
 func (x *Gift_Row) Reset() {
 	*x = Gift_Row{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[43]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3519,7 @@ func (x *Gift_Row) String() string {
 func (*Gift_Row) ProtoMessage() {}
 
 func (x *Gift_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[43]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3532,7 @@ func (x *Gift_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gift_Row.ProtoReflect.Descriptor instead.
 func (*Gift_Row) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Gift_Row) GetNodes() []uint32 {
@@ -3492,7 +3554,7 @@ type Swayed_Transaction struct {
 
 func (x *Swayed_Transaction) Reset() {
 	*x = Swayed_Transaction{}
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[47]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3566,7 @@ func (x *Swayed_Transaction) String() string {
 func (*Swayed_Transaction) ProtoMessage() {}
 
 func (x *Swayed_Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[47]
+	mi := &file_internal_rollback_rollbackpb_rollback_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3579,7 @@ func (x *Swayed_Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swayed_Transaction.ProtoReflect.Descriptor instead.
 func (*Swayed_Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Swayed_Transaction) GetCommit() uint64 {
@@ -3551,7 +3613,11 @@ const file_internal_rollback_rollbackpb_rollback_proto_rawDesc = "" +
 	"\x03dry\x18\x02 \x01(\bR\x03dry\x12\x18\n" +
 	"\aunsaved\x18\x03 \x01(\bR\aunsaved\x12\x18\n" +
 	"\arepairs\x18\x04 \x01(\bR\arepairs\x12\x14\n" +
-	"\x05again\x18\x05 \x01(\bR\x05again\"v\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"K\n" +
+	"\tMarkOrder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\"v\n" +
 	"\aTargets\x12+\n" +
 	"\x06select\x18\x01 \x01(\v2\x13.recant.v1.SelectorR\x06select\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12,\n" +
@@ -3849,126 +3915,127 @@ func file_internal_rollback_rollbackpb_rollback_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rollback_rollbackpb_rollback_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_rollback_rollbackpb_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_rollback_rollbackpb_rollback_proto_goTypes = []any{
 	(StepRequest_Do)(0),             // 0: recant.rollback.StepRequest.Do
 	(*Pass)(nil),                    // 1: recant.rollback.Pass
-	(*Targets)(nil),                 // 2: recant.rollback.Targets
-	(*Links)(nil),                   // 3: recant.rollback.Links
-	(*JoinedField)(nil),             // 4: recant.rollback.JoinedField
-	(*Author)(nil),                  // 5: recant.rollback.Author
-	(*Tally)(nil),                   // 6: recant.rollback.Tally
-	(*UnitOfBatch)(nil),             // 7: recant.rollback.UnitOfBatch
-	(*Decisions)(nil),               // 8: recant.rollback.Decisions
-	(*DecideRequest)(nil),           // 9: recant.rollback.DecideRequest
-	(*TallyRequest)(nil),            // 10: recant.rollback.TallyRequest
-	(*OutcomesRequest)(nil),         // 11: recant.rollback.OutcomesRequest
-	(*OutcomesResponse)(nil),        // 12: recant.rollback.OutcomesResponse
-	(*Stamp)(nil),                   // 13: recant.rollback.Stamp
-	(*StepRequest)(nil),             // 14: recant.rollback.StepRequest
-	(*News)(nil),                    // 15: recant.rollback.News
-	(*Gift)(nil),                    // 16: recant.rollback.Gift
-	(*StepResponse)(nil),            // 17: recant.rollback.StepResponse
-	(*Repair)(nil),                  // 18: recant.rollback.Repair
-	(*RepairRead)(nil),              // 19: recant.rollback.RepairRead
-	(*RepairReads)(nil),             // 20: recant.rollback.RepairReads
-	(*Reads)(nil),                   // 21: recant.rollback.Reads
-	(*Verdict)(nil),                 // 22: recant.rollback.Verdict
-	(*Extent)(nil),                  // 23: recant.rollback.Extent
-	(*Refs)(nil),                    // 24: recant.rollback.Refs
-	(*Range)(nil),                   // 25: recant.rollback.Range
-	(*ExpandRequest)(nil),           // 26: recant.rollback.ExpandRequest
-	(*ExpandResponse)(nil),          // 27: recant.rollback.ExpandResponse
-	(*PutRequest)(nil),              // 28: recant.rollback.PutRequest
-	(*PutResponse)(nil),             // 29: recant.rollback.PutResponse
-	(*DatedRequest)(nil),            // 30: recant.rollback.DatedRequest
-	(*DatedResponse)(nil),           // 31: recant.rollback.DatedResponse
-	(*InspectRequest)(nil),          // 32: recant.rollback.InspectRequest
-	(*InspectResponse)(nil),         // 33: recant.rollback.InspectResponse
-	(*Undoers)(nil),                 // 34: recant.rollback.Undoers
-	(*TraceRequest)(nil),            // 35: recant.rollback.TraceRequest
-	(*TraceResponse)(nil),           // 36: recant.rollback.TraceResponse
-	(*ConflictRequest)(nil),         // 37: recant.rollback.ConflictRequest
-	(*ConflictResponse)(nil),        // 38: recant.rollback.ConflictResponse
-	(*SharedKey)(nil),               // 39: recant.rollback.SharedKey
-	(*Sway)(nil),                    // 40: recant.rollback.Sway
-	(*Sways)(nil),                   // 41: recant.rollback.Sways
-	(*SwaysRequest)(nil),            // 42: recant.rollback.SwaysRequest
-	(*Swayed)(nil),                  // 43: recant.rollback.Swayed
-	(*Gift_Row)(nil),                // 44: recant.rollback.Gift.Row
-	nil,                             // 45: recant.rollback.InspectRequest.OthersEntry
-	nil,                             // 46: recant.rollback.InspectResponse.CountsEntry
-	nil,                             // 47: recant.rollback.TraceResponse.UnconditionalEntry
-	(*Swayed_Transaction)(nil),      // 48: recant.rollback.Swayed.Transaction
-	(*recantpb.Selector)(nil),       // 49: recant.v1.Selector
-	(recantpb.Outcome)(0),           // 50: recant.v1.Outcome
-	(*recantpb.KeyOutcome)(nil),     // 51: recant.v1.KeyOutcome
-	(*recantpb.ScanRange)(nil),      // 52: recant.v1.ScanRange
-	(*recantpb.Ref)(nil),            // 53: recant.v1.Ref
-	(*recantpb.Change)(nil),         // 54: recant.v1.Change
-	(*recantpb.Error)(nil),          // 55: recant.v1.Error
-	(*recantpb.Count)(nil),          // 56: recant.v1.Count
-	(*recantpb.RollbackCounts)(nil), // 57: recant.v1.RollbackCounts
-	(*recantpb.TraceProgress)(nil),  // 58: recant.v1.TraceProgress
-	(*recantpb.Conflict)(nil),       // 59: recant.v1.Conflict
+	(*MarkOrder)(nil),               // 2: recant.rollback.MarkOrder
+	(*Targets)(nil),                 // 3: recant.rollback.Targets
+	(*Links)(nil),                   // 4: recant.rollback.Links
+	(*JoinedField)(nil),             // 5: recant.rollback.JoinedField
+	(*Author)(nil),                  // 6: recant.rollback.Author
+	(*Tally)(nil),                   // 7: recant.rollback.Tally
+	(*UnitOfBatch)(nil),             // 8: recant.rollback.UnitOfBatch
+	(*Decisions)(nil),               // 9: recant.rollback.Decisions
+	(*DecideRequest)(nil),           // 10: recant.rollback.DecideRequest
+	(*TallyRequest)(nil),            // 11: recant.rollback.TallyRequest
+	(*OutcomesRequest)(nil),         // 12: recant.rollback.OutcomesRequest
+	(*OutcomesResponse)(nil),        // 13: recant.rollback.OutcomesResponse
+	(*Stamp)(nil),                   // 14: recant.rollback.Stamp
+	(*StepRequest)(nil),             // 15: recant.rollback.StepRequest
+	(*News)(nil),                    // 16: recant.rollback.News
+	(*Gift)(nil),                    // 17: recant.rollback.Gift
+	(*StepResponse)(nil),            // 18: recant.rollback.StepResponse
+	(*Repair)(nil),                  // 19: recant.rollback.Repair
+	(*RepairRead)(nil),              // 20: recant.rollback.RepairRead
+	(*RepairReads)(nil),             // 21: recant.rollback.RepairReads
+	(*Reads)(nil),                   // 22: recant.rollback.Reads
+	(*Verdict)(nil),                 // 23: recant.rollback.Verdict
+	(*Extent)(nil),                  // 24: recant.rollback.Extent
+	(*Refs)(nil),                    // 25: recant.rollback.Refs
+	(*Range)(nil),                   // 26: recant.rollback.Range
+	(*ExpandRequest)(nil),           // 27: recant.rollback.ExpandRequest
+	(*ExpandResponse)(nil),          // 28: recant.rollback.ExpandResponse
+	(*PutRequest)(nil),              // 29: recant.rollback.PutRequest
+	(*PutResponse)(nil),             // 30: recant.rollback.PutResponse
+	(*DatedRequest)(nil),            // 31: recant.rollback.DatedRequest
+	(*DatedResponse)(nil),           // 32: recant.rollback.DatedResponse
+	(*InspectRequest)(nil),          // 33: recant.rollback.InspectRequest
+	(*InspectResponse)(nil),         // 34: recant.rollback.InspectResponse
+	(*Undoers)(nil),                 // 35: recant.rollback.Undoers
+	(*TraceRequest)(nil),            // 36: recant.rollback.TraceRequest
+	(*TraceResponse)(nil),           // 37: recant.rollback.TraceResponse
+	(*ConflictRequest)(nil),         // 38: recant.rollback.ConflictRequest
+	(*ConflictResponse)(nil),        // 39: recant.rollback.ConflictResponse
+	(*SharedKey)(nil),               // 40: recant.rollback.SharedKey
+	(*Sway)(nil),                    // 41: recant.rollback.Sway
+	(*Sways)(nil),                   // 42: recant.rollback.Sways
+	(*SwaysRequest)(nil),            // 43: recant.rollback.SwaysRequest
+	(*Swayed)(nil),                  // 44: recant.rollback.Swayed
+	(*Gift_Row)(nil),                // 45: recant.rollback.Gift.Row
+	nil,                             // 46: recant.rollback.InspectRequest.OthersEntry
+	nil,                             // 47: recant.rollback.InspectResponse.CountsEntry
+	nil,                             // 48: recant.rollback.TraceResponse.UnconditionalEntry
+	(*Swayed_Transaction)(nil),      // 49: recant.rollback.Swayed.Transaction
+	(*recantpb.Selector)(nil),       // 50: recant.v1.Selector
+	(recantpb.Outcome)(0),           // 51: recant.v1.Outcome
+	(*recantpb.KeyOutcome)(nil),     // 52: recant.v1.KeyOutcome
+	(*recantpb.ScanRange)(nil),      // 53: recant.v1.ScanRange
+	(*recantpb.Ref)(nil),            // 54: recant.v1.Ref
+	(*recantpb.Change)(nil),         // 55: recant.v1.Change
+	(*recantpb.Error)(nil),          // 56: recant.v1.Error
+	(*recantpb.Count)(nil),          // 57: recant.v1.Count
+	(*recantpb.RollbackCounts)(nil), // 58: recant.v1.RollbackCounts
+	(*recantpb.TraceProgress)(nil),  // 59: recant.v1.TraceProgress
+	(*recantpb.Conflict)(nil),       // 60: recant.v1.Conflict
 }
 var file_internal_rollback_rollbackpb_rollback_proto_depIdxs = []int32{
-	49, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
-	3,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
-	39, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
-	7,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
+	50, // 0: recant.rollback.Targets.select:type_name -> recant.v1.Selector
+	4,  // 1: recant.rollback.Targets.links:type_name -> recant.rollback.Links
+	40, // 2: recant.rollback.Tally.shared:type_name -> recant.rollback.SharedKey
+	8,  // 3: recant.rollback.Tally.large:type_name -> recant.rollback.UnitOfBatch
 	1,  // 4: recant.rollback.DecideRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 5: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
-	5,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
+	3,  // 5: recant.rollback.DecideRequest.targets:type_name -> recant.rollback.Targets
+	6,  // 6: recant.rollback.DecideRequest.author:type_name -> recant.rollback.Author
 	1,  // 7: recant.rollback.TallyRequest.pass:type_name -> recant.rollback.Pass
 	1,  // 8: recant.rollback.OutcomesRequest.pass:type_name -> recant.rollback.Pass
-	50, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
-	51, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
+	51, // 9: recant.rollback.OutcomesRequest.outcome:type_name -> recant.v1.Outcome
+	52, // 10: recant.rollback.OutcomesResponse.keys:type_name -> recant.v1.KeyOutcome
 	0,  // 11: recant.rollback.StepRequest.do:type_name -> recant.rollback.StepRequest.Do
 	1,  // 12: recant.rollback.StepRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
-	21, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
-	52, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
-	18, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
-	22, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
-	4,  // 18: recant.rollback.StepRequest.fields:type_name -> recant.rollback.JoinedField
-	15, // 19: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
-	43, // 20: recant.rollback.StepRequest.swayed:type_name -> recant.rollback.Swayed
-	14, // 21: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
-	15, // 22: recant.rollback.Gift.entry:type_name -> recant.rollback.News
-	44, // 23: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
-	21, // 24: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
-	52, // 25: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
-	18, // 26: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
-	22, // 27: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
-	52, // 28: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
-	19, // 29: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
-	53, // 30: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
-	53, // 31: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
-	2,  // 32: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
-	38, // 33: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
-	54, // 34: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
-	5,  // 35: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
-	55, // 36: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
-	55, // 37: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
-	53, // 38: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
+	3,  // 13: recant.rollback.StepRequest.targets:type_name -> recant.rollback.Targets
+	22, // 14: recant.rollback.StepRequest.reads:type_name -> recant.rollback.Reads
+	53, // 15: recant.rollback.StepRequest.scans:type_name -> recant.v1.ScanRange
+	19, // 16: recant.rollback.StepRequest.repairs:type_name -> recant.rollback.Repair
+	23, // 17: recant.rollback.StepRequest.verdicts:type_name -> recant.rollback.Verdict
+	5,  // 18: recant.rollback.StepRequest.fields:type_name -> recant.rollback.JoinedField
+	16, // 19: recant.rollback.StepRequest.news:type_name -> recant.rollback.News
+	44, // 20: recant.rollback.StepRequest.swayed:type_name -> recant.rollback.Swayed
+	15, // 21: recant.rollback.News.told:type_name -> recant.rollback.StepRequest
+	16, // 22: recant.rollback.Gift.entry:type_name -> recant.rollback.News
+	45, // 23: recant.rollback.Gift.rows:type_name -> recant.rollback.Gift.Row
+	22, // 24: recant.rollback.StepResponse.reads:type_name -> recant.rollback.Reads
+	53, // 25: recant.rollback.StepResponse.scans:type_name -> recant.v1.ScanRange
+	19, // 26: recant.rollback.StepResponse.repairs:type_name -> recant.rollback.Repair
+	23, // 27: recant.rollback.StepResponse.verdicts:type_name -> recant.rollback.Verdict
+	53, // 28: recant.rollback.Repair.scans:type_name -> recant.v1.ScanRange
+	20, // 29: recant.rollback.RepairReads.reads:type_name -> recant.rollback.RepairRead
+	54, // 30: recant.rollback.Verdict.read:type_name -> recant.v1.Ref
+	54, // 31: recant.rollback.Refs.refs:type_name -> recant.v1.Ref
+	3,  // 32: recant.rollback.ExpandRequest.targets:type_name -> recant.rollback.Targets
+	39, // 33: recant.rollback.ExpandRequest.entry:type_name -> recant.rollback.ConflictResponse
+	55, // 34: recant.rollback.ExpandResponse.changes:type_name -> recant.v1.Change
+	6,  // 35: recant.rollback.PutRequest.author:type_name -> recant.rollback.Author
+	56, // 36: recant.rollback.PutRequest.refusal:type_name -> recant.v1.Error
+	56, // 37: recant.rollback.PutResponse.refusal:type_name -> recant.v1.Error
+	54, // 38: recant.rollback.DatedResponse.places:type_name -> recant.v1.Ref
 	1,  // 39: recant.rollback.InspectRequest.pass:type_name -> recant.rollback.Pass
-	2,  // 40: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
-	45, // 41: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
-	46, // 42: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
-	56, // 43: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
+	3,  // 40: recant.rollback.InspectRequest.targets:type_name -> recant.rollback.Targets
+	46, // 41: recant.rollback.InspectRequest.others:type_name -> recant.rollback.InspectRequest.OthersEntry
+	47, // 42: recant.rollback.InspectResponse.counts:type_name -> recant.rollback.InspectResponse.CountsEntry
+	57, // 43: recant.rollback.InspectResponse.actors:type_name -> recant.v1.Count
 	1,  // 44: recant.rollback.TraceRequest.pass:type_name -> recant.rollback.Pass
-	57, // 45: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
-	47, // 46: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
-	58, // 47: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
+	58, // 45: recant.rollback.TraceResponse.counts:type_name -> recant.v1.RollbackCounts
+	48, // 46: recant.rollback.TraceResponse.unconditional:type_name -> recant.rollback.TraceResponse.UnconditionalEntry
+	59, // 47: recant.rollback.TraceResponse.tracing:type_name -> recant.v1.TraceProgress
 	1,  // 48: recant.rollback.ConflictRequest.pass:type_name -> recant.rollback.Pass
-	59, // 49: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
-	25, // 50: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
-	53, // 51: recant.rollback.Sway.witnesses:type_name -> recant.v1.Ref
-	40, // 52: recant.rollback.Sways.sways:type_name -> recant.rollback.Sway
-	48, // 53: recant.rollback.Swayed.transactions:type_name -> recant.rollback.Swayed.Transaction
-	2,  // 54: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
-	53, // 55: recant.rollback.Swayed.Transaction.witnesses:type_name -> recant.v1.Ref
+	60, // 49: recant.rollback.ConflictResponse.conflict:type_name -> recant.v1.Conflict
+	26, // 50: recant.rollback.ConflictResponse.flagged:type_name -> recant.rollback.Range
+	54, // 51: recant.rollback.Sway.witnesses:type_name -> recant.v1.Ref
+	41, // 52: recant.rollback.Sways.sways:type_name -> recant.rollback.Sway
+	49, // 53: recant.rollback.Swayed.transactions:type_name -> recant.rollback.Swayed.Transaction
+	3,  // 54: recant.rollback.InspectRequest.OthersEntry.value:type_name -> recant.rollback.Targets
+	54, // 55: recant.rollback.Swayed.Transaction.witnesses:type_name -> recant.v1.Ref
 	56, // [56:56] is the sub-list for method output_type
 	56, // [56:56] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
@@ -3987,7 +4054,7 @@ func file_internal_rollback_rollbackpb_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rollback_rollbackpb_rollback_proto_rawDesc), len(file_internal_rollback_rollbackpb_rollback_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,11 +107,36 @@ func OldIndexRows(p *pb.Pass) string { return PassRows(p) + "c" }
 // IndexList holds, by rollback, the moment of the last save to its real conflict index.
 const IndexList = "docket/"
 
-// MarkingRow lists, with spaces between, the plans that a group has been told to mark for. Those with an UnmarkedRow no longer count.
+// MarkingRow lists, with spaces between, the plans that a group has been told to mark for. Those whose MarkOrderRow says that they have ended no longer count.
 const MarkingRow = "marking"
 
-// UnmarkedRow says that a plan's marks have ended.
-func UnmarkedRow(id string) string { return id + "/m" }
+// MarkOrderRow holds the last order about a plan's marks that a group has obeyed. Before format 6 there is a row only for their end, with no version.
+func MarkOrderRow(id string) string { return id + "/m" }
+
+// MarkOrderValue returns that row's value.
+func MarkOrderValue(o *pb.MarkOrder) []byte {
+	value := []byte{0}
+	if o.GetEnded() {
+		value[0] = 1
+	}
+	if o.GetVersion() == 0 {
+		return value
+	}
+	return binary.BigEndian.AppendUint64(value, o.GetVersion())
+}
+
+// ReadMarkOrder returns nil if there is no such row.
+func ReadMarkOrder(rows Reader, id string) (*pb.MarkOrder, error) {
+	value, err := rows.Row(store.Rollbacks, MarkOrderRow(id))
+	if value == nil {
+		return nil, err
+	}
+	o := &pb.MarkOrder{Id: id, Ended: value[0] == 1}
+	if len(value) > 1 {
+		o.Version = uint64(VersionIn(value[1:]))
+	}
+	return o, nil
+}
 
 // SettledRow holds a resolution's pb.Settled, in each group.
 func SettledRow(job string) string { return job + "/t" }

@@ -22,9 +22,10 @@ type join struct {
 	plain    space
 	fields   []*space
 	numberOf map[fieldName]int
-	// left are lookups of too many fields, for the groups to judge.
-	left  []uint32
-	begun bool
+	// left are lookups of too many fields, for the groups to judge. They take so many bytes.
+	left      []uint32
+	leftBytes int
+	begun     bool
 
 	// So many periods have been waiting to be matched, since some time.
 	waiting int
@@ -98,7 +99,7 @@ func (j *join) hearScan(scan []byte, b bounds) error {
 		return nil
 	case j.begun:
 		return errOtherTaint
-	case known, len(j.text) > mostTextBytes, len(j.left) > mostLeft:
+	case known, len(j.text) > mostTextBytes, len(j.left) > mostLeft, j.leftBytes > mostToldBytes:
 		return errTooDear
 	case j.known == nil:
 		j.known, j.numberOf = map[uint64]uint32{}, map[fieldName]int{}
@@ -112,7 +113,7 @@ func (j *join) hearScan(scan []byte, b bounds) error {
 	}
 	number, known := j.numberOf[fieldName{string(b.prefix), string(b.field)}]
 	if !known && len(j.fields) == mostFields {
-		j.left = append(j.left, at)
+		j.left, j.leftBytes = append(j.left, at), j.leftBytes+len(scan)
 		return nil
 	} else if !known {
 		field := &pb.JoinedField{Prefix: string(b.prefix), Field: string(b.field), Earliest: uint64(hlc.Max)}

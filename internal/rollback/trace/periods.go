@@ -205,7 +205,7 @@ func (s *search) tellOfJoin(ctx context.Context, resp *pb.StepResponse, room int
 	return s.tellPlacings(ctx, resp, room)
 }
 
-func (s *search) hasMoreToJoin() bool { return len(s.untold)+len(s.undated)+len(s.unplaced) > 0 }
+func (s *search) hasMoreToJoin() bool { return len(s.untold)+len(s.undated) > 0 || s.hasPlacings() }
 
 func (s *search) commitOf(number uint32) hlc.Timestamp {
 	if commit, lags := s.commits[number]; lags {

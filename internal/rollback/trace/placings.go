@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -25,7 +26,19 @@ type placer struct {
 	// taintOf has the keys under those fields' prefixes. unplaced are those with taint that the driver has yet to hear of.
 	taintOf  map[string]*keyTaint
 	unplaced []*keyTaint
+	// placing are those that it is at, as they were when it began, with their spells. It has done so many of the fields.
+	placing []*keyTaint
+	spells  [][]fieldtaint.Spell
+	done    int
+	// pieces are placings that are ready to be sent, of so many bytes.
+	pieces     [][]byte
+	pieceBytes int
 }
+
+// eventsPerPlacing bounds the keys that are placed together, unless one has more.
+const eventsPerPlacing = 16 * store.PrefetchBatch
+
+func (p *placer) hasPlacings() bool { return len(p.unplaced)+len(p.placing)+len(p.pieces) > 0 }
 
 type keyTaint struct {
 	key     string
@@ -49,26 +62,38 @@ func (p *placer) noteTaint(key []byte, number uint32) {
 
 // tellPlacings adds about so many bytes of them to a reply.
 func (s *search) tellPlacings(ctx context.Context, resp *pb.StepResponse, room int) error {
-	for len(s.unplaced) > 0 && len(resp.GetPlacings()) < max(room, 1) {
-		some := s.unplaced[:min(len(s.unplaced), store.PrefetchBatch)]
-		spells, unknown := make([][]fieldtaint.Spell, len(some)), []string(nil)
-		for i, k := range some {
-			if spells[i] = s.spellsOf(k); len(spells[i]) > 1 {
-				unknown = append(unknown, k.key)
-			}
-		}
-		s.part.Source.PrefetchKeys(unknown)
-		for number, field := range s.fields {
-			if err := s.placeIn(ctx, resp, number, field, some, spells); err != nil {
+	for s.hasPlacings() && len(resp.GetPlacings()) < max(room, 1) {
+		switch {
+		case len(s.pieces) > 0:
+			resp.Placings, s.pieceBytes = append(resp.Placings, s.pieces[0]...), s.pieceBytes-len(s.pieces[0])
+			s.pieces[0], s.pieces = nil, s.pieces[1:]
+		case len(s.placing) == 0:
+			s.beginPlacing()
+		default:
+			if err := cmp.Or(s.placeIn(ctx, s.done, room), s.spend(ctx, 0)); err != nil {
 				return err
 			}
+			if s.done++; s.done == len(s.fields) {
+				s.placing, s.spells, s.done = nil, nil, 0
+			}
 		}
-		for _, k := range some {
-			k.waiting = false
-		}
-		s.unplaced = s.unplaced[len(some):]
 	}
 	return nil
+}
+
+// beginPlacing takes the next few keys. One that gains taint from now on is told again.
+func (s *search) beginPlacing() {
+	var unknown []string
+	for events := 0; len(s.unplaced) > 0 && len(s.placing) < store.PrefetchBatch && events < eventsPerPlacing; s.unplaced = s.unplaced[1:] {
+		k := s.unplaced[0]
+		spells := s.spellsOf(k)
+		if len(spells) > 1 {
+			unknown = append(unknown, k.key)
+		}
+		s.placing, s.spells = append(s.placing, &keyTaint{key: k.key, events: slices.Clone(k.events)}), append(s.spells, spells)
+		k.waiting, events = false, events+len(k.events)
+	}
+	s.part.Source.PrefetchKeys(unknown)
 }
 
 func (s *search) spellsOf(k *keyTaint) (spells []fieldtaint.Spell) {
@@ -88,7 +113,9 @@ func (s *search) spellsOf(k *keyTaint) (spells []fieldtaint.Spell) {
 	return spells
 }
 
-func (s *search) placeIn(ctx context.Context, resp *pb.StepResponse, number int, field *pb.JoinedField, some []*keyTaint, spells [][]fieldtaint.Spell) error {
+// placeIn makes the pieces for one field.
+func (s *search) placeIn(ctx context.Context, number, room int) error {
+	field, some, spells := s.fields[number], s.placing, s.spells
 	p, earliest, latest := s.part, hlc.Timestamp(field.GetEarliest()), hlc.Timestamp(field.GetLatest())
 	var places, versions []byte
 	var current int
@@ -116,8 +143,8 @@ func (s *search) placeIn(ctx context.Context, resp *pb.StepResponse, number int,
 			for _, event := range k.events {
 				versions = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(versions, uint64(s.commitOf(event))), uint64(s.list[event].version))
 			}
-			if len(places) > 0 {
-				resp.Placings = appendPlacing(resp.Placings, number, owner{[]byte(k.key), versions}, places)
+			for piece := range piecesOf(number, owner{[]byte(k.key), versions}, places, room) {
+				s.pieces, s.pieceBytes = append(s.pieces, piece), s.pieceBytes+len(piece)
 			}
 		}
 	}
@@ -125,6 +152,24 @@ func (s *search) placeIn(ctx context.Context, resp *pb.StepResponse, number int,
 	return fieldtaint.Places(c, field.GetField(), latest, func(sortKey string, from, until hlc.Timestamp) {
 		places = (&period{from, from, until, []byte(sortKey)}).appendTo(places)
 	})
+}
+
+// piecesOf cuts a placing into some of about so many bytes, which the driver takes as so many tellings. Each needs all the
+// versions, so it has at least as many bytes of places.
+func piecesOf(field int, o owner, places []byte, room int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(places) > 0 {
+			r := codec.NewReader(places)
+			for r.More() && len(places)-r.Len() < max(room, len(o.versions)) {
+				readPeriod(&r)
+			}
+			n := len(places) - r.Len()
+			if !yield(appendPlacing(nil, field, o, places[:n])) {
+				return
+			}
+			places = places[n:]
+		}
+	}
 }
 
 // appendPlacing takes places as periods, whose keys are sort keys.

@@ -37,6 +37,9 @@ type hearing struct {
 	judging bool
 }
 
+// mostToldBytes bounds a request's verdicts, and its lookups of too many fields. So those fit a message beside the groups' shares.
+const mostToldBytes = maxSentBytes / 4
+
 func newHearing(few int) *hearing {
 	return &hearing{known: map[change.Scan]bool{}, named: map[callName]bool{}, moved: map[uint32]*pb.Verdict{}, few: few}
 }
@@ -76,10 +79,15 @@ func (h *hearing) hasNews() bool { return len(h.moved)+len(h.join.hits) > 0 }
 // next adds to a round's request, and reports whether that has anything to say. atRest says that every group
 // has answered all before it, and has no more to tell. room is the bytes for hits.
 func (h *hearing) next(req *pb.StepRequest, atRest bool, room int, pace func()) bool {
-	for _, v := range h.moved {
+	bytes := 0
+	for number, v := range h.moved {
+		if bytes += v.SizeVT(); bytes > mostToldBytes {
+			atRest = false
+			break
+		}
 		req.Verdicts = append(req.Verdicts, v)
+		delete(h.moved, number)
 	}
-	clear(h.moved)
 	if atRest {
 		h.join.match(pace)
 	}

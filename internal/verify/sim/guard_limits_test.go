@@ -11,14 +11,13 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// withAGroupDown gives the job a limit that every change needs a hearing for, and stops one group of two.
+// withAGroupDown gives the job a limit that every change needs a hearing for, and takes the majority from one group.
 func withAGroupDown(t *testing.T, test func(s *scenario, via *machine, up cluster.GroupID)) {
-	runScenario(t, twoTrios(), func(s *scenario) {
-		s.guard(&recantpb.Guard{MaxChangesPerRun: new(uint64(5)), Actors: &recantpb.ActorList{Names: []string{"job"}}})
-		groups := s.awaitRest().Groups
-		killSettled(holders(groups[1], s.machines)...)
+	runRevival(t, func(r *lossAhead) {
+		r.guard(&recantpb.Guard{MaxChangesPerRun: new(uint64(5)), Actors: &recantpb.ActorList{Names: []string{"job"}}})
+		killSettled(r.lost...)
 		time.Sleep(5 * time.Second)
-		test(s, holders(groups[0], s.machines)[0], 0)
+		test(r.scenario, r.machines[0], cluster.GroupID(r.apart))
 	})
 }
 

@@ -19,6 +19,13 @@ type markingPlan struct {
 }
 
 func (s *scenario) planAndMark(targets int) *markingPlan {
+	p := s.damage(targets)
+	p.plan()
+	p.awaitPlanned()
+	return p
+}
+
+func (s *scenario) damage(targets int) *markingPlan {
 	via, p := s.machines[0], &markingPlan{scenario: s}
 	batch := &recantpb.WriteRequest{}
 	for i := range targets {
@@ -28,14 +35,20 @@ func (s *scenario) planAndMark(targets int) *markingPlan {
 	p.bad = &recantpb.Ref{Key: p.targets[0], Version: answer(s, api.Write, batch).Results[0].Version}
 	via.overwrite("billing", "bill", p.bad)
 	via.overwrite("billing", "sound")
-	p.id = answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, DryRun: true, Mark: true}).Id
-	s.await(func() error {
-		if status := s.rollback(p.id); status.State != recantpb.RollbackState_ROLLBACK_STATE_PLANNED {
+	return p
+}
+
+func (p *markingPlan) plan() {
+	p.id = answer(p.scenario, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Actors: []string{"job"}, AllTime: true}, DryRun: true, Mark: true}).Id
+}
+
+func (p *markingPlan) awaitPlanned() {
+	p.await(func() error {
+		if status := p.rollback(p.id); status.State != recantpb.RollbackState_ROLLBACK_STATE_PLANNED {
 			return fmt.Errorf("the plan is %v", status.State)
 		}
 		return nil
 	})
-	return p
 }
 
 // wrongMarks requires them on the bill, and on just the targets that are still there. A revert deletes its record.

@@ -7,11 +7,12 @@ import (
 
 func testMarksOfPlans(c caller) {
 	c.runAll(map[string]func(caller){
-		"life":     testMarksOfAPlansLife,
-		"cancel":   testCancelledPlanUnmarks,
-		"if_clean": testIfClean,
-		"scanned":  testIfCleanAfterAnEarlierScan,
-		"lookup":   testIfCleanAfterALookup,
+		"life":        testMarksOfAPlansLife,
+		"cancel":      testCancelledPlanUnmarks,
+		"if_clean":    testIfClean,
+		"scanned":     testIfCleanAfterAnEarlierScan,
+		"lookup":      testIfCleanAfterALookup,
+		"past values": testIfCleanTellsNoPastValue,
 	})
 }
 
@@ -184,4 +185,29 @@ func testIfCleanAfterALookup(c caller) {
 	same(c.T, "that of an open conflict", c.saveClean(lookUp(1)), "r/moved")
 	c.call("POST", rollbackPath(id)+"/resolve", object{"key": bad.Key, "action": "keep", "if_version": bad.Version}).ok()
 	same(c.T, "that of a resolved and a reverted record", c.saveClean(lookUp(1), lookUp(3), lookUp(6)), "")
+}
+
+// A writer may not read the past, and may declare any lookup.
+func testIfCleanTellsNoPastValue(c caller) {
+	c.index("n")
+	job, clerk := c.actingFor("job"), c.as("clerk", "writer")
+	c.set(c.name("r/same"), object{"n": 1, "m": 1})
+	job.set(c.name("r/same"), object{"n": 1})
+	c.markingPlan()
+	refusals := func(field string) (codes []string) {
+		now := c.set(c.name("now"), 1).Version
+		for n := range 4 {
+			lookup := object{"prefix": c.name("r/"), "field": field, "equals": n, "as_of": now}
+			write := object{"op": "put", "key": c.name("note"), "value": 1, "overwrite": true, "if_clean": true, "scans": []object{lookup}}
+			codes = append(codes, clerk.batch(write)[0].Error.Code)
+		}
+		return codes
+	}
+	always := slices.Repeat([]string{"marked"}, 4)
+	same(c.T, "lookups by a field that the damage left alone", refusals("n"), []string{"", "marked", "", ""})
+	same(c.T, "those by a field with no index", refusals("m"), always)
+	c.set(c.name("r/moved"), object{"n": 2})
+	job.set(c.name("r/moved"), object{"n": 9})
+	c.markingPlan()
+	same(c.T, "those by a field that it changed", refusals("n"), always)
 }

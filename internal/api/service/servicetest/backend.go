@@ -182,7 +182,7 @@ func (p parts) Read(ctx context.Context, after hlc.Timestamp, req *pb.ReadReques
 
 func (parts) AddMarks(context.Context, string, []*pb.Record) error { return nil } // it has no rollbacks
 
-func (parts) MarkedIn(_ context.Context, _ string, scans []*pb.ScanRange) ([]*pb.Record, error) {
+func (parts) MarkedIn(_ context.Context, _ string, _ bool, scans []*pb.ScanRange) ([]*pb.Record, error) {
 	return make([]*pb.Record, len(scans)), nil
 }
 

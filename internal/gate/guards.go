@@ -222,10 +222,10 @@ func (g *Gate) check(i int, p *Proposal, shown *bool) (*recantpb.GuardBreach, er
 		}
 		*shown = true
 	}
-	had := rule.Budget - k.spent[i]
+	had := max(rule.Budget-k.spent[i], 0)
 	left := had
 	why := guard.Check(&k.evaluator, &k.seen, &left)
-	cost := had - max(left, 0)
+	cost := had - left
 	k.spent[i] += cost
 	if g.w.Spend(cost); why == nil {
 		return nil, nil

@@ -2,7 +2,6 @@ package rule
 
 import (
 	"cmp"
-	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strings"
@@ -91,47 +90,29 @@ func (c *compiler) equality(x ast.Expr, args []ast.Expr, wanted bool) node {
 	}}
 }
 
-// A pattern takes patternCost for each of its instructions and each byte of the text, at worst.
-const (
-	maxPatternSize      = 1000
-	patternCost    Cost = 10
-)
-
 func (c *compiler) matches(args []ast.Expr) node {
 	of := c.compileAs(args[0], text, "matches").eval
 	source, fixed := args[1].AsLiteral().(types.String)
 	if !fixed {
 		return c.refuse(args[1], "matches takes its pattern as a plain string, since any other may cost too much")
 	}
-	size, err := patternSize(string(source))
+	pattern, err := compilePattern(string(source))
 	if err != nil {
 		return c.refuse(args[1], "%v", err)
-	} else if size > maxPatternSize {
+	} else if size := len(pattern.Inst); size > maxPatternSize {
 		return c.refuse(args[1], "the pattern may cost too much: it comes to %d steps, and the limit is %d", size, maxPatternSize)
 	}
-	pattern, noText := regexp.MustCompile(string(source)), failure("matches needs a string")
+	anchored, noText := pattern.StartCond()&syntax.EmptyBeginText != 0, failure("matches needs a string")
 	return node{boolean, func(e *Evaluator) value {
 		switch v := of(e); {
 		case v.kind == failed:
 			return v
-		case v.kind != text || !e.spend((len(v.bytes)+1)*size*patternCost):
+		case v.kind != text || !e.spend(stepCost):
 			return noText
 		default:
-			return truthOf(pattern.Match(v.bytes))
+			return truthOf(e.match(pattern, anchored, v.bytes))
 		}
 	}}
-}
-
-func patternSize(source string) (int, error) {
-	parsed, err := syntax.Parse(source, syntax.Perl)
-	if err != nil {
-		return 0, err
-	}
-	program, err := syntax.Compile(parsed.Simplify())
-	if err != nil {
-		return 0, err
-	}
-	return len(program.Inst), nil
 }
 
 // function compiles a call that needs the values of all its arguments.

@@ -2,6 +2,7 @@ package rule
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -39,7 +40,7 @@ func Compile(source string) (*Rule, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	return &Rule{eval: root.eval, slots: c.slots}, nil
+	return &Rule{eval: root.eval, slots: c.slots, invariants: c.invariants}, nil
 }
 
 func refusalAt(at common.Location, problem string) error {
@@ -55,6 +56,8 @@ type compiler struct {
 	// loops has the variables of those that are open, innermost last.
 	loops []string
 	slots int
+	// outermost is the first of those that the expression under way has named. invariants counts the expressions that name none.
+	outermost, invariants int
 	// err is the first problem.
 	err error
 }
@@ -86,7 +89,26 @@ func pathOf(x ast.Expr) string {
 	}
 }
 
+// compile has a part of a loop's body evaluated only once, if it is the same for every item.
 func (c *compiler) compile(x ast.Expr) node {
+	around := c.outermost
+	c.outermost = math.MaxInt
+	n := c.expression(x)
+	varies := c.outermost < len(c.loops)
+	if c.outermost = min(c.outermost, around); varies || len(c.loops) == 0 || x.Kind() == ast.LiteralKind {
+		return n
+	}
+	place := c.invariants
+	c.invariants++
+	return node{n.kinds, func(e *Evaluator) value {
+		if !e.invariants[place].known {
+			e.invariants[place] = invariant{n.eval(e), true}
+		}
+		return e.invariants[place].value
+	}}
+}
+
+func (c *compiler) expression(x ast.Expr) node {
 	switch x.Kind() {
 	case ast.LiteralKind:
 		return c.literal(x)
@@ -165,6 +187,7 @@ func (c *compiler) variable(x ast.Expr) node {
 	name := x.AsIdent()
 	for slot, loop := range slices.Backward(c.loops) {
 		if loop == name {
+			c.outermost = min(c.outermost, slot)
 			return node{anyJSON | timestamp | duration | typeName, func(e *Evaluator) value { return e.slots[slot] }}
 		}
 	}

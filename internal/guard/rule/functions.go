@@ -48,16 +48,16 @@ var functions = map[string][]form{
 	operators.Modulo:     {division(number.modulo)},
 	operators.Negate:     {ofNumber(number.negated)},
 	operators.LogicalNot: {{boolean, 0, boolean, func(_ *Evaluator, a, _ value) value { return truthOf(!a.truth) }}},
-	operators.In:         {{anything, list, boolean, isItem}, {text, object, boolean, isName}},
+	operators.In:         {{anything, list, boolean, isItem}, {anything, object, boolean, isName}},
 	operators.Index:      {{list, numeric, anything, itemAt}, {object, text, anyJSON, memberAt}},
 
 	"size":       {{text, 0, numeric, countRunes}, {list | object, 0, numeric, countElements}},
-	"type":       {{anyJSON, 0, typeName, typeOf}},
-	"int":        {ofNumber(number.truncated), {text, 0, numeric, parsing(wholeText)}},
+	"type":       {{anything, 0, typeName, typeOf}},
+	"int":        {ofNumber(number.truncated), {text, 0, numeric, parsing(wholeText)}, arithmetic(timestamp, 0, numeric, wholeSeconds)},
 	"double":     {ofNumber(func(n number) number { return n }), {text, 0, numeric, parsing(numberText)}},
 	"math.abs":   {ofNumber(number.absolute)},
-	"timestamp":  {{text, 0, timestamp, parseTimestamp}},
-	"duration":   {{text, 0, duration, parseDuration}},
+	"timestamp":  {{text, 0, timestamp, parseTimestamp}, arithmetic(timestamp|numeric, 0, timestamp, unchanged)},
+	"duration":   {{text, 0, duration, parseDuration}, arithmetic(duration, 0, duration, unchanged)},
 	"startsWith": {ofTexts(bytes.HasPrefix, func(_, part int) Cost { return part })},
 	"endsWith":   {ofTexts(bytes.HasSuffix, func(_, part int) Cost { return part })},
 	"contains":   {ofTexts(bytes.Contains, func(all, part int) Cost { return all * (2 + part/32) })},
@@ -69,7 +69,16 @@ func ordering(holds func(order int) bool) []form {
 		return truthOf(holds(a.number.compare(b.number)))
 	}
 	texts := ofTexts(func(a, b []byte) bool { return holds(bytes.Compare(a, b)) }, func(a, b int) Cost { return min(a, b) })
-	return []form{{numeric, numeric, boolean, numbers}, texts, {timestamp, timestamp, boolean, numbers}, {duration, duration, boolean, numbers}}
+	truths := func(_ *Evaluator, a, b value) value {
+		order := 0
+		if a.truth && !b.truth {
+			order = 1
+		} else if b.truth && !a.truth {
+			order = -1
+		}
+		return truthOf(holds(order))
+	}
+	return []form{{numeric, numeric, boolean, numbers}, texts, {boolean, boolean, boolean, truths}, {timestamp, timestamp, boolean, numbers}, {duration, duration, boolean, numbers}}
 }
 
 func arithmetic(first, second, gives kind, do func(a, b number) number) form {
@@ -107,6 +116,16 @@ func ofNumber(do func(number) number) form {
 	return arithmetic(numeric, 0, numeric, func(a, _ number) number { return do(a) })
 }
 
+func unchanged(a, _ number) number { return a }
+
+// wholeSeconds rounds down, also before 1970.
+func wholeSeconds(a, _ number) number {
+	if n := a.truncated(); n.compare(a) <= 0 {
+		return n
+	}
+	return a.truncated().minus(whole(1))
+}
+
 func ofTexts(holds func(a, b []byte) bool, cost func(a, b int) Cost) form {
 	return form{text, text, boolean, func(e *Evaluator, a, b value) value {
 		return truthOf(e.spend(cost(len(a.bytes), len(b.bytes))) && holds(a.bytes, b.bytes))
@@ -135,7 +154,7 @@ func isItem(e *Evaluator, wanted, in value) value {
 }
 
 func isName(e *Evaluator, name, in value) value {
-	return truthOf(e.member(in.bytes, stringOf(name.bytes)) != nil)
+	return truthOf(name.kind == text && e.member(in.bytes, stringOf(name.bytes)) != nil)
 }
 
 func itemAt(e *Evaluator, of, place value) value {
@@ -176,7 +195,7 @@ func typeOf(_ *Evaluator, a, _ value) value {
 	return value{kind: typeName, names: a.kind}
 }
 
-var wholeText, numberText = regexp.MustCompile(`^-?\d+$`), regexp.MustCompile(`^-?\d+(\.\d+)?([eE][-+]?\d+)?$`)
+var wholeText, numberText = regexp.MustCompile(`^[-+]?\d+$`), regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 
 // maxScalarBytes is more than any number, time or duration takes.
 const maxScalarBytes = 2 * maxDigits
@@ -186,7 +205,7 @@ func parsing(form *regexp.Regexp) func(*Evaluator, value, value) value {
 		if len(a.bytes) > maxScalarBytes || !e.spend(len(a.bytes)*stepCost) || !form.Match(a.bytes) {
 			return errNoNumber
 		}
-		return e.decode(a.bytes)
+		return e.decode(bytes.TrimPrefix(a.bytes, []byte("+")))
 	}
 }
 

@@ -6,6 +6,7 @@
 package rule
 
 import (
+	"bytes"
 	"errors"
 	"unsafe"
 )
@@ -23,13 +24,22 @@ type Rule struct {
 	eval evalFunc
 	// slots is how many loops are ever open at once.
 	slots int
+	// invariants is how many parts of their bodies are the same for every item.
+	invariants int
 }
 
 // Cost is work, in units of about a nanosecond.
 type Cost = int
 
-// Budget is what one rule may spend on one write or transaction.
+// Budget is what one rule may spend on one write or transaction, beside each change's allowance.
 const Budget Cost = 20_000_000
+
+// allowance is enough for one pass over the larger of a change's values, with a few operations on each item.
+func (c *Change) allowance() Cost {
+	const least, perByte, perItem = 100_000, 64, 400
+	pass := func(value []byte) Cost { return len(value)*perByte + bytes.Count(value, []byte(","))*perItem }
+	return least + max(pass(c.Before), pass(c.After))
+}
 
 const (
 	stepCost     Cost = 40
@@ -45,24 +55,37 @@ var ErrFalse = errors.New("its rule is false")
 type Evaluator struct {
 	change *Change
 	left   Cost
+	// allowed is zero until left has run out, and is then what was added to it.
+	allowed Cost
 	// slots have the variables of the open loops.
-	slots  []value
-	recent recentMembers
+	slots      []value
+	invariants []invariant
+	recent     recentMembers
+	threads    threads
+}
+
+type invariant struct {
+	value
+	known bool
 }
 
 type evalFunc func(*Evaluator) value
 
-// Check returns nil if a rule holds of a change, and takes its cost off left. No error tells anything of a value.
+// Check returns nil if a rule holds of a change, and takes its cost off left, which must not be negative before. No error tells anything of a value.
 func (e *Evaluator) Check(r *Rule, c *Change, left *Cost) error {
 	if len(e.slots) < r.slots {
 		e.slots = make([]value, r.slots)
 	}
-	e.change, e.left = c, *left
+	if len(e.invariants) < r.invariants {
+		e.invariants = make([]invariant, r.invariants)
+	}
+	e.change, e.left, e.allowed = c, *left, 0
 	result := r.eval(e)
-	if e.change, *left = nil, e.left; e.left < 0 {
+	if e.change, *left = nil, e.left-e.allowed; e.left < 0 {
 		result = errTooCostly
 	}
 	clear(e.slots)
+	clear(e.invariants)
 	e.recent.forget()
 	switch {
 	case result.truth:
@@ -77,7 +100,10 @@ func (e *Evaluator) Check(r *Rule, c *Change, left *Cost) error {
 
 // spend reports whether the budget lasts. Once it does not, any result will do, and should come soon.
 func (e *Evaluator) spend(cost Cost) bool {
-	e.left -= cost
+	if e.left -= cost; e.left < 0 && e.allowed == 0 && e.change != nil {
+		e.allowed = e.change.allowance()
+		e.left += e.allowed
+	}
 	return e.left >= 0
 }
 

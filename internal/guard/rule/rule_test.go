@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -78,6 +80,10 @@ func TestWhatRulesCanSay(t *testing.T) {
 		`after.drivers.all(d, d.age >= 16 && d.claims.all(c, c > 0))`, `after.drivers.exists_one(d, d.age < 18)`, `after.address.exists(name, name == "zip")`,
 		`after.drivers.filter(d, d.age > 18).map(d, d.age) == [30]`, `after.tags.all(t, t in after.tags)`,
 		`timestamp(after.at) + duration("36h") == timestamp("2027-03-02T13:00:00+01:00")`, `timestamp(after.at) - timestamp("2027-02-28T23:59:59.5Z") < duration("1s")`,
+		`after.on > false`, `false < after.on`, `after.on >= after.on && after.on <= true`, `!(1 in after)`, `type(type(after.n)) == type(string)`, `type(timestamp(after.at)) != type(duration("1s"))`,
+		`int(timestamp(after.n)) == 100`, `int(timestamp("1969-12-31T23:59:59.5Z")) == -1`, `timestamp(timestamp(after.at)) == timestamp(after.at)`, `duration(duration("1s")) == duration("1s")`,
+		`int("+3") == 3`, `double(".5") == 0.5`, `double("5.") == 5`,
+		`after.drivers.map(d, d.claims.map(c, c + d.age + after.n)) == [[131, 132], []]`, `after.drivers.map(d, size(d.claims.filter(c, d.age > 18))) == [2, 0]`,
 		`after.gone > 1 || true`, `!(after.gone > 1 && false)`, `before == null ? true : after.gone`,
 	} {
 		if err := check(t, source, "", sample); err != nil {
@@ -140,17 +146,17 @@ func repeated(item string, bytes int) string {
 
 // costly are rules that compile, each with a value on which it would take seconds or longer.
 var costly = map[string][2]string{
-	"search in a loop": {`after.all(x, !(2 in after))`, repeated("1", 1<<20)},
-	"field in a loop":  {`after.a.all(x, after.z == 1)`, `{"a":` + repeated("1", 1<<20) + `,"z":1}`},
-	"names in a loop":  {`after.all(x, !("" in after))`, manyMembers()},
-	"equal maps":       {`after.a.all(x, after.a != after.b)`, `{"a":` + manyMembers() + `,"b":` + strings.Replace(manyMembers(), "1}", "2}", 1) + `}`},
+	"search in a loop": {`after.all(x, !(x + 1 in after))`, repeated("1", 1<<20)},
+	"field in a loop":  {`after.all(x, after[x] == 1)`, manyMembers()},
+	"names in a loop":  {`after.all(x, !(x + "-" in after))`, manyMembers()},
+	"equal maps":       {`after.a.all(x, [x, after.a] != [x, after.b])`, `{"a":` + manyMembers() + `,"b":` + strings.Replace(manyMembers(), "1}", "2}", 1) + `}`},
 	"large numbers":    {`after.all(x, x*x/(x+1)*x % 7 < 7)`, repeated(strings.Repeat("9", 90)+"e400", 1<<20)},
 	"long fractions":   {`after.all(x, x*x/(x+1)*x % 7 < 7)`, repeated("9.9999999999999", 1<<20)},
 	"pattern":          {`!after.matches("(a|b|ab)*a[ab]{200}c")`, `"` + strings.Repeat("ab", 1<<19) + `"`},
 	"short patterns":   {`after.all(x, !x.matches("(a|b|ab)*a[ab]{20}c"))`, repeated(`"`+strings.Repeat("ab", 100)+`"`, 1<<20)},
 	"doubling":         {`size([after]` + strings.Repeat(`.map(x, x + x)`, 40) + `) == 1`, `"ab"`},
 	"doubling lists":   {`[after]` + strings.Repeat(`.map(x, [x, x])`, 28) + ` == [after]` + strings.Repeat(`.map(x, [x, x])`, 28), `1`},
-	"escapes":          {`after.a.all(x, after.s != "")`, `{"s":"` + strings.Repeat(`\n`, 1<<18) + `","a":` + repeated("1", 1<<19) + `}`},
+	"escapes":          {`after.a.all(x, after[x == 1 ? "s" : ""] != "")`, `{"s":"` + strings.Repeat(`\n`, 1<<18) + `","a":` + repeated("1", 1<<19) + `}`},
 	"failures":         {`after.exists(x, x > "" || x + "" == "" || timestamp(x) > timestamp(x))`, repeated("1", 1<<20)},
 }
 
@@ -168,8 +174,43 @@ func TestTheBudgetEndsAnyRule(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if err := check(t, `after.all(d, d.age >= 16)`, "", repeated(`{"name":"Ann Lee","age":30}`, 1<<20)); err != nil {
-		t.Errorf("one pass over the largest record: %v", err)
+}
+
+func TestOnePassOverTheLargestRecordFits(t *testing.T) {
+	const size = 1 << 20
+	lines := `{"lines":` + repeated(`{"code":"a","cents":1200}`, size/2) + `,"rates":{"pad":` + repeated("1", size/2) + `,"a":5000},"cap":5000}`
+	for source, value := range map[string]string{
+		`after.all(d, d.age >= 16)`:      repeated(`{"name":"Ann Lee","age":30}`, size),
+		`after.all(n, n >= 0 && n < 10)`: repeated("1", size),
+		`size(after) > 0`:                repeated("1", size),
+		`after.lines.all(l, l.cents <= after.cap && l.cents < size(after.lines))`:  lines,
+		`after.lines.all(l, l.cents <= after.rates[l.code])`:                       lines,
+		`after.all(a, a.matches("^[A-Za-z0-9._%+-]{1,64}@[A-Za-z0-9.-]{1,255}$"))`: repeated(`"member.0001@claims.example.org"`, size),
+		`!after.matches("[0-9]{3}-[0-9]{2}-[0-9]{4}")`:                             `"` + strings.Repeat("claim 1234 ", size/11) + `"`,
+	} {
+		if err := check(t, source, "", value); err != nil {
+			t.Errorf("%s: %v", source, err)
+		}
+	}
+}
+
+func TestPatternsMatchAsPackageRegexpHasThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	some := func(parts ...string) (text string) {
+		for range random.IntN(7) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	for range 2000 {
+		source := some("a", "b", "É", ".", "[^a]", "*", "+", "?", "{2}", "|", "(a|b*)", "^", "$", `\b`, `\B`, "(?i)", "(?m)", "(?s)", `[^\x00-\x{10FFFF}]`)
+		want, err := regexp.Compile(source)
+		for i := 0; i < 8 && err == nil; i++ {
+			text := some("a", "b", "A", "é", " ", "\n")
+			if got := check(t, fmt.Sprintf("after.matches(%q)", source), "", strconv.Quote(text)); (got == nil) != want.MatchString(text) {
+				t.Fatalf("%q on %q: %v", source, text, got)
+			}
+		}
 	}
 }
 

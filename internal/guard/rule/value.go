@@ -109,47 +109,40 @@ func (e *Evaluator) decode(doc []byte) value {
 
 // member returns the JSON of an object's member, or nil.
 func (e *Evaluator) member(object []byte, name string) []byte {
-	found := e.recent.find(object, name)
-	if found == nil {
-		e.spend(len(object) * byteCost)
-	} else {
-		e.spend((cap(object) - cap(found) + len(found)) * byteCost)
-	}
-	return found
-}
-
-// recentMembers keeps the first members that one Check found in large objects, as a rule often names a field several times.
-type recentMembers struct {
-	count int
-	kept  [8]struct {
-		object *byte
-		name   string
-		found  []byte
-	}
-}
-
-func (r *recentMembers) find(object []byte, name string) []byte {
 	const worthKeeping = 256
-	if len(object) < worthKeeping {
-		return jsondoc.FieldAt(object, []string{name})
-	}
-	for i := range r.count {
-		if k := &r.kept[i]; k.object == &object[0] && k.name == name {
-			return k.found
+	id, large := memberID{&object[0], name}, len(object) >= worthKeeping
+	if large {
+		if found, known := e.recent[id]; !e.spend(len(name)) || known {
+			return found
 		}
 	}
-	found := jsondoc.FieldAt(object, []string{name})
-	if r.count < len(r.kept) {
-		k := &r.kept[r.count]
-		k.object, k.name, k.found = &object[0], name, found
-		r.count++
+	found, scanned := jsondoc.FieldAt(object, []string{name}), len(object)
+	if found != nil {
+		scanned = cap(object) - cap(found) + len(found)
+	}
+	if e.spend(scanned * byteCost); scanned >= worthKeeping {
+		if e.recent == nil {
+			e.recent = recentMembers{}
+		}
+		e.recent[id] = found
 	}
 	return found
+}
+
+// recentMembers keeps those that one Check found far into objects, as a rule often names a field several times.
+type recentMembers map[memberID][]byte
+
+type memberID struct {
+	object *byte
+	name   string
 }
 
 func (r *recentMembers) forget() {
-	clear(r.kept[:r.count])
-	r.count = 0
+	const worthReusing = 8 // a map does not shrink
+	if len(*r) > worthReusing {
+		*r = nil
+	}
+	clear(*r)
 }
 
 // elements yields a list's items or an object's names, until the budget is spent.

@@ -88,8 +88,8 @@ func (m *Matcher) Changes(ctx context.Context, job *budget.Job, g *store.Group, 
 	}
 }
 
-// late yields the matches that a moment shows and that are stored past it.
-func (m *Matcher) late(ctx context.Context, job *budget.Job, g *store.Group, moment hlc.Timestamp) iter.Seq2[*change.Change, error] {
+// Late yields the matches that a moment shows and that are stored past it.
+func (m *Matcher) Late(ctx context.Context, job *budget.Job, g *store.Group, moment hlc.Timestamp) iter.Seq2[*change.Change, error] {
 	return func(yield func(*change.Change, error) bool) {
 		overhang, err := g.Overhang(moment)
 		if err != nil {

@@ -98,7 +98,7 @@ func (f *finder) readOverhang(ctx context.Context) error {
 	if !f.group.HasTransactions() {
 		return nil
 	}
-	for c, err := range f.matcher.late(ctx, f.job, f.group, f.span.UpTo) {
+	for c, err := range f.matcher.Late(ctx, f.job, f.group, f.span.UpTo) {
 		if err == nil {
 			err = f.consider(c)
 		}

@@ -129,7 +129,7 @@ func (a *Audits) countGroup(ctx context.Context, r *replica.Replica, req *wire.S
 	batch.buffers.Meter = admit.MeterOf(ctx)
 	err := batch.run(ctx)
 	if err == nil && batch.rest.After >= span.UpTo && req.Shards == nil {
-		_, err = batch.addEach(matcher.late(ctx, job, r.Store(), span.UpTo), func(*change.Change) bool { return true })
+		_, err = batch.addEach(matcher.Late(ctx, job, r.Store(), span.UpTo), func(*change.Change) bool { return true })
 	}
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func (g *Gate) NoteOutcome(refusal *recantpb.Error, others ...*recantpb.Error) e
 	if err == nil && !g.w.Has(format.AllBreaches) {
 		err = g.giveRow(refusal.Breach.Actor)
 	}
-	g.allowed, g.neverSuspended = author{}, author{}
+	g.allowed, g.neverSuspended, g.commit = author{}, author{}, 0
 	counted, owed := map[string]bool{}, map[string]bool{}
 	for _, r := range append([]*recantpb.Error{refusal}, others...) {
 		b := r.Breach
@@ -76,7 +76,7 @@ func (g *Gate) noteBreach(guard *book.Guard, breach *recantpb.GuardBreach) error
 	if err != nil {
 		return err
 	}
-	all.Count, all.Last, breach.At = all.Count+1, breach, uint64(g.w.Upcoming())
+	all.Count, all.Last, breach.At = all.Count+1, breach, uint64(cmp.Or(g.commit, g.w.Upcoming()))
 	encoded, err := all.MarshalVT()
 	row := binary.AppendUvarint(nil, guard.Since)
 	g.w.SetRow(store.GuardCounts, breachesRow(guard.Guard), codec.AppendBytes(row, encoded))

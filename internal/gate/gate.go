@@ -65,6 +65,8 @@ type Gate struct {
 	admitted []string
 	// breaches are the refusals that were found with those, at most one for a guard and an actor.
 	breaches []*recantpb.Error
+	// commit is that of the change that is being appended, if it is in a transaction.
+	commit hlc.Timestamp
 	// own and onset are for the next change.
 	own   bool
 	onset hlc.Timestamp
@@ -97,6 +99,7 @@ func (g *Gate) NextIsOwn(onset hlc.Timestamp) { g.own, g.onset = true, onset }
 func (g *Gate) pass(c *change.Change, p *Proposal) error {
 	p.Op, p.Key, p.Actor, p.Via, p.Run, p.Conditional = c.Op, c.Key, c.Actor, c.Via, c.Run, !c.Overwrite && !c.Unconditional
 	p.Own, p.Onset, g.own, g.onset = g.own, g.onset, false, 0
+	g.commit = c.Txn.Commit
 	decided := c.Txn.Commit != 0 && c.Txn.Commit < g.w.Upcoming()
 	if !decided {
 		if refusal, err := g.Admit(*p); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/audit"
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/guard/book"
 	"github.com/harbor-mutual/recant/internal/guard/guardpb"
@@ -96,10 +97,14 @@ func (s *Guards) tally(ctx context.Context, by records.Author, req *recantpb.Try
 	}
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(partsAtOnce)
+	var from uint64
+	if s.deps.Router.Layout().Has(format.MoreCommitTimes) {
+		from = max(req.From, 1)
+	}
 	for _, g := range s.deps.Router.Layout().AllGroups() {
 		work.Go(func() error {
 			for after := max(req.From, 1) - 1; after < uint64(asOf); {
-				part, err := s.trial.Call(route.Patiently(ctx), g, &guardpb.TrialPart{Guard: req.Guard, After: after, UpTo: uint64(asOf), Caller: by.Caller()})
+				part, err := s.trial.Call(route.Patiently(ctx), g, &guardpb.TrialPart{Guard: req.Guard, After: after, UpTo: uint64(asOf), From: from, Caller: by.Caller()})
 				if err == nil {
 					after, err = part.Reached, merge(part)
 				}
@@ -152,7 +157,7 @@ func (s *Guards) handleTrial(ctx context.Context, r *replica.Replica, req *guard
 	matcher, span := audit.Filter{Prefix: g.GetPrefix()}.Compile(), store.Range{After: hlc.Timestamp(req.After), UpTo: hlc.Timestamp(req.UpTo)}
 	began, reached := time.Now(), req.UpTo
 	for c, err := range matcher.Candidates(ctx, job, r.Store(), span) {
-		if err == nil && matcher.Matches(c) {
+		if err == nil && matcher.Matches(c) && uint64(c.Commit()) >= req.From {
 			err = j.judge(c)
 		}
 		if err != nil {
@@ -161,6 +166,16 @@ func (s *Guards) handleTrial(ctx context.Context, r *replica.Replica, req *guard
 		if len(j.tallies) >= partTallies || time.Since(began) > partTime {
 			reached = uint64(c.Version)
 			break
+		}
+	}
+	if reached == req.UpTo && req.From != 0 {
+		for c, err := range matcher.Late(ctx, job, r.Store(), hlc.Timestamp(req.UpTo)) {
+			if err == nil && uint64(c.Commit()) >= req.From {
+				err = j.judge(c)
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return &guardpb.Tallies{Reached: reached, Tallies: slices.Collect(maps.Values(j.tallies))}, nil
@@ -178,7 +193,7 @@ func (j *trialJudge) judge(c *change.Change) error {
 	if c.Op == change.Revert || c.Op == change.Resolve || !j.guard.Binds(c.Key, c.Actor, c.Via) {
 		return nil
 	}
-	run := j.tallies.at(j.guard.Answerable(c.Actor, c.Via), c.Run, uint64(c.Version)).Run
+	run := j.tallies.at(j.guard.Answerable(c.Actor, c.Via), c.Run, uint64(c.Commit())).Run
 	if run.Changes++; j.guard.Rule == "" {
 		return nil
 	}
@@ -191,7 +206,7 @@ func (j *trialJudge) judge(c *change.Change) error {
 	if why := j.guard.Check(&j.evaluator, seen, new(rule.Budget)); why != nil {
 		if run.BrokeRule++; run.First == nil {
 			run.First = j.guard.Breach(c.Key, run.Actor, c.Run, why)
-			run.First.At = uint64(c.Version)
+			run.First.At = uint64(c.Commit())
 		}
 	}
 	return nil

@@ -125,7 +125,7 @@ func (s *Records) findMarks(ctx context.Context, r *replica.Replica, req *wire.R
 // scansAtOnce bound a request that goes to every group.
 const scansAtOnce = 256
 
-// MarkedIn returns, for each of some scans and lookups, a record that it read and that has a mark now, or nil.
+// MarkedIn returns, for each of some scans and lookups, a record that it read and that has a mark now or has since been put right, or nil.
 // For a caller that is blind to the past it may also return one that a lookup could have read, as the truth would tell what that record held.
 func (s *Records) MarkedIn(ctx context.Context, caller string, blind bool, scans []*recantpb.ScanRange) ([]*recantpb.Record, error) {
 	if blind && !s.router.Layout().Has(format.BlindLookups) {
@@ -137,14 +137,12 @@ func (s *Records) MarkedIn(ctx context.Context, caller string, blind bool, scans
 		}
 	}
 	first := make([]*recantpb.Record, len(scans))
-	for from, marked := 0, true; from < len(scans) && marked; from += scansAtOnce {
+	for from := 0; from < len(scans); from += scansAtOnce {
 		replies, err := s.markedScans.CallEvery(ctx, &wire.DeclaredScans{Scans: scans[from:min(from+scansAtOnce, len(scans))], Caller: caller, Blind: blind})
 		if err != nil {
 			return nil, err
 		}
-		marked = false
 		for _, reply := range replies {
-			marked = marked || reply.GetMarked()
 			for i, record := range reply.GetFirst() {
 				if held := &first[from+int(i)]; *held == nil || record.Key < (*held).Key {
 					*held = record
@@ -160,8 +158,6 @@ func (s *Records) findMarkedScans(ctx context.Context, r *replica.Replica, req *
 		return nil, err
 	}
 	resp := &wire.MarkedScans{Marked: s.marker.MayMark(r)}
-	if resp.Marked {
-		resp.First, err = s.marker.MarkedIn(ctx, r, req)
-	}
+	resp.First, err = s.marker.MarkedIn(ctx, r, req)
 	return resp, err
 }

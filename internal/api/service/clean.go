@@ -1,12 +1,14 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/readset"
+	"github.com/harbor-mutual/recant/internal/sched/admit"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -53,21 +55,33 @@ func markedBy(key, rollback string) *recantpb.Error {
 	return recantpb.Errorf(recantpb.Code_CODE_MARKED, "%.100q is marked by rollback %s, so its value may be wrong", key, rollback).ForKey(key)
 }
 
-func (item cleanItem) refusal(marks map[string]string, scanned map[change.Scan]*recantpb.Record) *recantpb.Error {
+// refusal returns an error if it cannot tell.
+func (item cleanItem) refusal(found *findings) (*recantpb.Error, error) {
+	var unknown error
 	for _, key := range item.keys() {
-		if id := marks[key]; id != "" {
-			return markedBy(key, id)
+		if r := found.keys[key]; r.GetError() != nil {
+			unknown = r.Error
+		} else if len(r.GetOpenConflicts()) > 0 {
+			return markedBy(key, r.OpenConflicts[0]), nil
 		}
 	}
 	for _, scan := range item.scans() {
-		if r := scanned[change.ScanOf(scan)]; r != nil {
-			return markedBy(r.Key, r.OpenConflicts[0])
+		if r := found.scans[change.ScanOf(scan)]; r != nil {
+			return recantpb.Errorf(recantpb.Code_CODE_MARKED, "%.100q is marked by rollback %s, or was marked when it was read, so the result may be wrong", r.Key, r.OpenConflicts[0]).ForKey(r.Key), nil
 		}
+		unknown = cmp.Or(unknown, found.scansErr)
 	}
 	if item.readMarked {
-		return recantpb.Errorf(recantpb.Code_CODE_MARKED, "a record in its read sets was marked when it was read, so that value may be wrong")
+		return recantpb.Errorf(recantpb.Code_CODE_MARKED, "a record in its read sets was marked when it was read, so that value may be wrong"), nil
 	}
-	return nil
+	return nil, unknown
+}
+
+// findings are what is known of a call's marks. A shard that does not answer fails only the items that need it.
+type findings struct {
+	keys     map[string]*recantpb.Record
+	scans    map[change.Scan]*recantpb.Record
+	scansErr error
 }
 
 // checkClean gives the items that have not been refused their findings, or refuses them.
@@ -85,16 +99,11 @@ func (s *Service) checkClean(ctx context.Context, c Caller, items cleaning, b *b
 	for _, item := range items {
 		keys = append(keys, item.keys()...)
 	}
-	marks, err := s.marksOf(ctx, c, keys)
-	var scanned map[change.Scan]*recantpb.Record
-	if err == nil {
-		scanned, err = s.marksInScans(ctx, c, items)
-	}
+	found := &findings{keys: s.marksOf(ctx, c, keys)}
+	found.scans, found.scansErr = s.marksInScans(ctx, c, items)
 	for _, item := range items {
-		if b.refuseIf(item.place, err); err != nil {
-			continue
-		}
-		if refusal := item.refusal(marks, scanned); refusal != nil {
+		refusal, err := item.refusal(found)
+		if b.refuseIf(item.place, err); refusal != nil {
 			for _, w := range item.unit.Writes {
 				w.Finding = &recantpb.ConflictFinding{Refusal: refusal}
 			}
@@ -111,25 +120,21 @@ func (s *Service) checkMayAskClean(unit *recantpb.TransactRequest) error {
 	return require(!hasResolves(unit.Writes[0]), "if_clean cannot go with resolves, which is for marked records")
 }
 
-// marksOf returns a rollback for each key that has a mark.
-func (s *Service) marksOf(ctx context.Context, c Caller, keys []string) (map[string]string, error) {
-	marks := map[string]string{}
+// marksOf returns the record of each key that has a mark, or that could not be read.
+func (s *Service) marksOf(ctx context.Context, c Caller, keys []string) map[string]*recantpb.Record {
+	marks := map[string]*recantpb.Record{}
 	slices.Sort(keys)
 	for some := range slices.Chunk(slices.Compact(keys), recantpb.MaxBatchItems) {
-		records := make([]*recantpb.Record, len(some))
+		resp, err := s.deps.Records.Get(admit.WithTicket(ctx, c.Ticket), &recantpb.GetRequest{Keys: some, NoValues: true, Grouping: recantpb.Grouping_GROUPING_SEPARATE})
 		for i, key := range some {
-			records[i] = &recantpb.Record{Key: key}
-		}
-		if err := s.deps.Records.AddMarks(ctx, c.author().Caller(), records); err != nil {
-			return nil, err
-		}
-		for _, r := range records {
-			if len(r.OpenConflicts) > 0 {
-				marks[r.Key] = r.OpenConflicts[0]
+			if err != nil {
+				marks[key] = &recantpb.Record{Error: recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE)}
+			} else if r := resp.Records[i]; r.Error != nil || len(r.OpenConflicts) > 0 {
+				marks[key] = r
 			}
 		}
 	}
-	return marks, nil
+	return marks
 }
 
 // marksInScans returns a marked record for each of the items' scans and lookups that read one.

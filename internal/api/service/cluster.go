@@ -40,7 +40,11 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 // Status describes the nodes and the shards.
 func (s *Service) Status(ctx context.Context, c Caller, _ *recantpb.StatusRequest) (*recantpb.StatusResponse, error) {
 	return serve(ctx, s, c, rule{name: "status", unordered: true, cutOff: anOperator}, func() (*recantpb.StatusResponse, error) {
-		return s.deps.Cluster.Status(ctx)
+		status, err := s.deps.Cluster.Status(ctx)
+		if err == nil {
+			status.Now = uint64(s.deps.Clock.Now())
+		}
+		return status, err
 	})
 }
 

@@ -25,7 +25,6 @@ type Records interface {
 	Transact(ctx context.Context, by records.Author, transactions []*recantpb.TransactRequest) []*recantpb.WriteResult
 	Read(ctx context.Context, after hlc.Timestamp, req *recantpb.ReadRequest) (*recantpb.ReadResponse, error)
 	Scan(ctx context.Context, by records.Author, req *recantpb.ScanRequest) (*recantpb.ScanResponse, error)
-	AddMarks(ctx context.Context, caller string, records []*recantpb.Record) error
 	MarkedIn(ctx context.Context, caller string, blind bool, scans []*recantpb.ScanRange) ([]*recantpb.Record, error)
 }
 

@@ -1,6 +1,7 @@
 package apijson
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -230,7 +231,7 @@ func sampleForm(s *recantpb.Sample) any {
 		Outcome     string                 `json:"outcome"`
 		Deleted     bool                   `json:"deleted,omitzero"`
 		Differences []*recantpb.Difference `json:"differences"`
-	}{authored{s.Key, version(s.Version), instant(s.Version), s.Actor}, Name(s.Outcome), s.Deleted, s.Differences}
+	}{authored{s.Key, version(s.Version), instant(cmp.Or(s.Commit, s.Version)), s.Actor}, Name(s.Outcome), s.Deleted, s.Differences}
 }
 
 func nameCountForm(n *recantpb.NameCount) any {

@@ -52,7 +52,9 @@ type placesName struct{ source, prefix, field string }
 
 // places are where one conflict index's damaged keys under a prefix have been, by one field.
 type places struct {
+	// expiry runs while they have no users. The lock of their placesByField guards both.
 	expiry *time.Timer
+	users  int
 	// turn guards the rest.
 	turn *semaphore.Weighted
 	// They have each key that was damaged at whole, and others. Each has all its places up to through.
@@ -72,18 +74,31 @@ type place struct {
 	from hlc.Timestamp
 }
 
-func (b *placesByField) of(source string, lookup change.Scan, catalog *fieldindex.Catalog) *places {
+// of returns some places, which are kept until a while after done.
+func (b *placesByField) of(source string, lookup change.Scan, catalog *fieldindex.Catalog) (_ *places, done func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	name := placesName{source, strings.Clone(lookup.Prefix), strings.Clone(lookup.Field)}
-	if p := b.all[name]; p != nil {
-		p.expiry.Reset(keepPlaces)
-		return p
+	if b.all[name] == nil {
+		b.add(name, isIndexed(lookup, catalog))
 	}
+	p := b.all[name]
+	p.expiry.Stop()
+	p.users++
+	return p, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if p.users--; p.users == 0 && b.all[name] == p {
+			p.expiry.Reset(keepPlaces)
+		}
+	}
+}
+
+func (b *placesByField) add(name placesName, indexed bool) {
 	if b.all == nil {
 		b.all = map[placesName]*places{}
 	}
-	if !isIndexed(lookup, catalog) {
+	if !indexed {
 		if last := b.all[b.unindexed]; last != nil {
 			last.expiry.Stop()
 			delete(b.all, b.unindexed)
@@ -95,7 +110,6 @@ func (b *placesByField) of(source string, lookup change.Scan, catalog *fieldinde
 		defer b.mu.Unlock()
 		delete(b.all, name)
 	})}
-	return b.all[name]
 }
 
 func isIndexed(lookup change.Scan, catalog *fieldindex.Catalog) bool {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -29,6 +30,9 @@ func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, req *wire.Decl
 	job := s.budget.Start(budget.Query, req.Caller)
 	defer job.Pause()
 	first := map[uint32]*recantpb.Record{}
+	if !s.MayMark(r) {
+		names = nil
+	}
 	for _, name := range names {
 		index, err := savedIn(r, name)
 		if err != nil {
@@ -44,7 +48,9 @@ func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, req *wire.Decl
 			// Nobody has looked up a field with no index, and the names of a record's past fields are no less secret than their values.
 			if scan.IsLookup() && (!req.Blind || isIndexed(scan, d.group.Catalog())) {
 				job.Pause()
-				if keys, err = st.places.of(name, scan, d.group.Catalog()).keysReadBy(ctx, d, scan, req.Blind); err != nil {
+				p, done := st.places.of(name, scan, d.group.Catalog())
+				keys, err = p.keysReadBy(ctx, d, scan, req.Blind)
+				if done(); err != nil {
 					return nil, err
 				}
 			}
@@ -55,7 +61,12 @@ func (s *Index) MarkedIn(ctx context.Context, r *replica.Replica, req *wire.Decl
 			}
 		}
 	}
-	return first, nil
+	mended, err := mendedSince(r, req.Scans, req.Blind, func() error { return job.Step(ctx) }) // last, so that no mark goes unseen between the two
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(mended, first)
+	return mended, nil
 }
 
 // firstMarked returns nil if none of the keys has a mark. Nearly always the first does.

@@ -18,16 +18,17 @@ import (
 
 // Finder is one node's way to ask about linked conflicts, and to answer.
 type Finder struct {
-	rt      *route.Router
-	budget  *budget.Budget
-	index   *index.Index
-	lookup  *lookup.Lookup
-	examine *route.Method[*pb.ExamineRequest, *pb.ExamineResponse]
+	rt       *route.Router
+	budget   *budget.Budget
+	index    *index.Index
+	lookup   *lookup.Lookup
+	examine  *route.Method[*pb.ExamineRequest, *pb.ExamineResponse]
+	verdicts verdicts
 }
 
 // New registers the node's handler.
 func New(rt *route.Router, b *budget.Budget, indexes *index.Index, history *lookup.Lookup) *Finder {
-	f := &Finder{rt: rt, budget: b, index: indexes, lookup: history}
+	f := &Finder{rt: rt, budget: b, index: indexes, lookup: history, verdicts: verdicts{turn: make(chan struct{}, 1)}}
 	f.examine = route.Register(rt, "rollback.examine", route.Leader, f.handleExamine).ByKeys((*pb.ExamineRequest).GetKeys)
 	indexes.AskAboutMerges(f.Merges)
 	return f

@@ -280,11 +280,13 @@ func (x *Debt) GetReason() string {
 
 // TrialPart asks a group about its changes with versions above `after`, up to and including `up_to`.
 type TrialPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Guard         *recantpb.Guard        `protobuf:"bytes,1,opt,name=guard,proto3" json:"guard,omitempty"`
-	After         uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
-	UpTo          uint64                 `protobuf:"fixed64,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
-	Caller        string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Guard  *recantpb.Guard        `protobuf:"bytes,1,opt,name=guard,proto3" json:"guard,omitempty"`
+	After  uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo   uint64                 `protobuf:"fixed64,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	Caller string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From format 6: the bounds are commit times, and the trial is of those from this one on. Before, they are versions.
+	From          uint64 `protobuf:"fixed64,5,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *TrialPart) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *TrialPart) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
 }
 
 type Tallies struct {
@@ -472,12 +481,13 @@ const file_internal_guard_guardpb_guard_proto_rawDesc = "" +
 	"\x04Debt\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06obeyed\x18\x02 \x01(\x06R\x06obeyed\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"v\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8a\x01\n" +
 	"\tTrialPart\x12&\n" +
 	"\x05guard\x18\x01 \x01(\v2\x10.recant.v1.GuardR\x05guard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x13\n" +
 	"\x05up_to\x18\x03 \x01(\x06R\x04upTo\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"R\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\x06R\x04from\"R\n" +
 	"\aTallies\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x06R\areached\x12-\n" +
 	"\atallies\x18\x02 \x03(\v2\x13.recant.guard.TallyR\atallies\"F\n" +

@@ -243,6 +243,19 @@ func (w *worker) closeBatch(ctx context.Context, first, batch uint32, ties []*pb
 	})
 }
 
+// beforeOthersRevert is for a clean key of a unit that is held. If another rollback has made it clean during this pass, it may be what the unit is held
+// for, and other groups may have closed their keys already. So it is decided as of just before that revert, and the list names the reason.
+func (w *worker) beforeOthersRevert(c *gathered, head hlc.Timestamp, clean target.Verdict, lookup target.Lookup) (target.Verdict, error) {
+	if c.tied.large || w.req.GetPass().GetDry() || uint64(head) <= w.req.GetOrder() {
+		return clean, nil
+	}
+	revert, err := lookup(head)
+	if err != nil || revert.Op != change.Revert {
+		return clean, err
+	}
+	return target.Verdict{Outcome: recantpb.Outcome_OUTCOME_CONFLICT}, nil
+}
+
 // tiedKeys returns the group's keys in all units.
 func (w *worker) tiedKeys(ctx context.Context) (map[string]bool, error) {
 	links := w.req.GetTargets().GetLinks()

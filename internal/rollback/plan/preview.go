@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/conflict/list"
@@ -247,6 +248,9 @@ func (s sampler) sample(key string) (*recantpb.Sample, error) {
 		return nil, err
 	}
 	sample := &recantpb.Sample{Key: key, Version: uint64(c.Version), Actor: c.Actor}
+	if s.Group.Format().Has(format.MoreCommitTimes) {
+		sample.Commit = uint64(c.Commit())
+	}
 	sample.Differences, _ = review.Differences(leaves, sampleBytes)
 	return sample, nil
 }

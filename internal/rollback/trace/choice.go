@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -24,7 +25,7 @@ func (d *Driver) reach(ctx context.Context, upTo hlc.Timestamp, save bool, moved
 	var last run
 	for reach := hlc.Max; d.least < upTo; moved() {
 		// Windows that a long chain has shortened are slow for its hops, which a search would take too.
-		if last.windows == last.until && d.Cluster.Shared(d.least) == nil && (last.until == 0 || d.stride == hlc.Max) {
+		if last.windows == last.until && d.sharedWindow() == nil && (last.until == 0 || d.stride == hlc.Max) {
 			p, err := d.choose(ctx, upTo, &last)
 			if p != nil {
 				if err = d.search(ctx, p, save && p.UpTo >= upTo); err == nil {
@@ -48,6 +49,14 @@ func (d *Driver) reach(ctx context.Context, upTo hlc.Timestamp, save bool, moved
 	return nil
 }
 
+// sharedWindow returns the next, unless there is none or the groups have been split since it was read.
+func (d *Driver) sharedWindow() *Prepared {
+	if w := d.Cluster.Shared(d.least); w != nil && slices.Equal(w.Groups, d.groups.IDs) {
+		return w
+	}
+	return nil
+}
+
 // choose returns a search, or nil if it is quicker to read all the changes that are left. It begins the next run.
 func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*party, error) {
 	changes, err := d.Cluster.AboutChanges(ctx, store.Range{After: d.least, UpTo: upTo})
@@ -62,9 +71,15 @@ func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*pa
 	}
 	*last = run{left: changes, until: max(2*last.windows, firstLook)}
 	windows := d.groups.costOfWindows(changes, perWindow) + d.scansAhead
+	held := d.held
+	if held <= d.least || held < d.most {
+		held = 0
+	} else {
+		d.searchCost = 0 // the earlier drivers' time has not been wasted
+	}
 	damage, expected, least := d.priceOfSearch()
 	// One that gives up has then added half to the cost. But it gets twice what the damage known would take, if that is less than windows.
-	allowance, held := max(windows/2, d.LeastAllowance), d.held
+	allowance := max(windows/2, d.LeastAllowance)
 	if known := max(d.lastSearch.Load(), expected); damage > 0 && known+known/2 < windows {
 		allowance = max(allowance, 2*known)
 	}
@@ -77,9 +92,6 @@ func (d *Driver) choose(ctx context.Context, upTo hlc.Timestamp, last *run) (*pa
 	start, err := d.startOf(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if held <= d.least || held < d.most {
-		held = 0
 	}
 	return d.newParty(store.Range{After: start, UpTo: cmp.Or(held, upTo)}, allowance), nil
 }
@@ -144,6 +156,8 @@ func (d *Driver) search(ctx context.Context, p *party, save bool) error {
 	switch d.groups = p.groups; {
 	case interrupted:
 		d.interrupted = p
+	case errors.Is(err, errManyHops):
+		d.joinsFew = true
 	case errors.Is(err, errTooDear):
 		d.searchCost = max(2*p.allowance, p.spent())
 	case err != nil:

@@ -54,6 +54,7 @@ func (i interruption) Unwrap() error { return i.error }
 
 var (
 	errOtherTaint = fmt.Errorf("%w: its new leader finds other taint", ErrLost)
+	errManyHops   = fmt.Errorf("%w: it has met a chain of scans, and will join them", ErrLost)
 	errMistaken   = fmt.Errorf("%w: it has taken one key for another", ErrLost)
 )
 
@@ -66,11 +67,15 @@ const (
 )
 
 func (d *Driver) newParty(r store.Range, allowance int64) *party {
+	few := d.FewScans
+	if d.joinsFew {
+		few = 0
+	}
 	p := &party{
 		driver: d, groups: d.groups, Range: r, members: map[cluster.GroupID]*member{},
 		log: news{
 			room: d.Memory.SearchBytes, byGroup: map[cluster.GroupID][][]byte{}, reliedBy: map[cluster.GroupID][][]byte{},
-			scans: newHearing(d.FewScans), hashCut: d.cutOfHashes(),
+			scans: newHearing(few), hashCut: d.cutOfHashes(),
 		},
 		account: account{allowance: allowance, repeats: d.least > r.After}, story: newStory(),
 	}
@@ -193,6 +198,8 @@ func (p *party) plan(mustSave func() bool) error {
 	}
 	if !p.closing && p.costsTooMuch() {
 		return errTooDear
+	} else if !p.closing && p.log.scans.crawls() {
+		return errManyHops
 	}
 	for _, g := range p.groups.IDs {
 		switch m := p.members[g]; {

@@ -33,8 +33,9 @@ type hearing struct {
 	sent  bool
 	first []string
 	moved map[uint32]*pb.Verdict
-	// judging says that the last request was one to judge.
-	judging bool
+	// judging says that the last request was one to judge, and judgings counts those.
+	judging  bool
+	judgings int
 }
 
 // mostToldBytes bounds a request's verdicts, and its lookups of too many fields. So those fit a message beside the groups' shares.
@@ -73,6 +74,14 @@ func (h *hearing) hear(reply *pb.StepResponse, pace func()) error {
 
 func (h *hearing) isEmpty() bool { return len(h.scans)+len(h.repairs)+len(h.join.known) == 0 }
 
+// Each judging takes a group through all its tainted keys, and a chain of scans needs one for each hop. So many cost about what the search has.
+const mostJudgings = 16
+
+// crawls reports whether it is quicker to search again, and to join the scans that were too few for that.
+func (h *hearing) crawls() bool {
+	return h.judgings > mostJudgings && len(h.join.known) > 0 && len(h.join.known) <= h.few
+}
+
 // hasNews reports whether the groups have yet to be told of some verdict or hit.
 func (h *hearing) hasNews() bool { return len(h.moved)+len(h.join.hits) > 0 }
 
@@ -99,7 +108,9 @@ func (h *hearing) next(req *pb.StepRequest, atRest bool, room int, pace func()) 
 	if !req.GetJudge() && len(req.GetTainted())+len(req.GetVerdicts())+len(req.GetHits()) == 0 && !beginsJoin(req) {
 		return false
 	}
-	h.judging = req.GetJudge()
+	if h.judging = req.GetJudge(); h.judging {
+		h.judgings++
+	}
 	return true
 }
 

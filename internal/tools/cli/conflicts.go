@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -257,21 +258,51 @@ func (m *markedRecords) add(records []*recantpb.Record) {
 	}
 }
 
-func (a *app) noteMarked(m markedRecords) {
-	if m.count > 0 {
-		a.notef("Open conflicts: %s listed here may be built on a bad value. See:", counted(m.count, "record"))
+// adviceOn returns the command that tells more of a mark. A plan's is also on the records that it is simply to revert, which are in no list of conflicts.
+func (a *app) adviceOn(ctx context.Context, c *client.Client, id, key string) (command string, listed bool) {
+	found, err := c.ConflictsPage(ctx, &recantpb.ListConflictsRequest{Id: id, Prefix: key, Limit: 1})
+	if err == nil && len(found.Conflicts) > 0 && found.Conflicts[0].Key == key {
+		return a.nextCommand("conflicts show", []string{id, key}), true
 	}
+	return a.nextCommand("rollback status", []string{id}), false
+}
+
+// advicePatience bounds the wait for a trace, which a read does not need.
+const advicePatience = 2 * time.Second
+
+func (a *app) noteMarked(ctx context.Context, c *client.Client, m markedRecords) {
+	ctx, cancel := context.WithTimeout(ctx, advicePatience)
+	defer cancel()
+	label, commands := "Open conflicts", []string(nil)
 	for _, r := range m.first {
-		a.notef("  %s", a.nextCommand("conflicts show", []string{r.OpenConflicts[0], r.Key}))
+		command, listed := a.adviceOn(ctx, c, r.OpenConflicts[0], r.Key)
+		if !slices.Contains(commands, command) {
+			commands = append(commands, command)
+		}
+		if !listed {
+			label = "Marked by a rollback"
+		}
 	}
-	if m.count > len(m.first) {
+	if m.count > 0 {
+		a.notef("%s: %s listed here may be built on a bad value. See:", label, counted(m.count, "record"))
+	}
+	for _, command := range commands {
+		a.notef("  %s", command)
+	}
+	if m.count > len(commands) {
 		a.notef("With --format jsonl, each of them has open_conflicts.")
 	}
 }
 
 // noteConflicts warns that a record which was just read may be built on a bad value.
-func (a *app) noteConflicts(r *recantpb.Record) {
+func (a *app) noteConflicts(ctx context.Context, c *client.Client, r *recantpb.Record) {
+	ctx, cancel := context.WithTimeout(ctx, advicePatience)
+	defer cancel()
 	for _, id := range r.OpenConflicts {
-		a.notef("This record has an open conflict: %s", a.nextCommand("conflicts show", []string{id, r.Key}))
+		if command, listed := a.adviceOn(ctx, c, id, r.Key); listed {
+			a.notef("This record has an open conflict: %s", command)
+		} else {
+			a.notef("A rollback has marked this record, so its value may be wrong: %s", command)
+		}
 	}
 }

@@ -140,7 +140,9 @@ func (a *app) printStatus(r *recantpb.Rollback) {
 		"Marks", "on every damaged record, until it is reverted or this is cancelled")
 	add(r.SuspendActor, "Suspension", "made when this was created; \"recant actor list\" shows whether it still holds")
 	if !isAbandonedPlan(r) && counts != nil {
-		add(true, "Targets", "%s to %s, up to %s", counted(counts.GetTargets(), "change"), counted(counts.GetKeys(), "key"), timeText(r.Cut))
+		decided := r.State == recantpb.RollbackState_ROLLBACK_STATE_COMPLETE || r.State == recantpb.RollbackState_ROLLBACK_STATE_PLANNED || r.ShardsDone == r.Shards
+		add(decided, "Targets", "%s to %s, up to %s", counted(counts.GetTargets(), "change"), counted(counts.GetKeys(), "key"), timeText(r.Cut))
+		add(!decided, "Targets", "%s found, up to %s; only %s decided, and the others not undone", counted(counts.GetTargets(), "change"), timeText(r.Cut), counted(counts.GetKeys(), "key"))
 		add(counts.GetAfterCut() > 0, "After that", "%s, not undone by this rollback", counted(counts.GetAfterCut(), "matching change"))
 		add(true, reverted, "%s%s", counted(counts.GetReverted(), "key"), undone)
 		add(counts.GetDeleted() > 0, deleted, "%s among those, which did not exist before the targets", counted(counts.GetDeleted(), "record"))

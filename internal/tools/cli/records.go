@@ -49,7 +49,7 @@ func (a *app) getCommand() *cobra.Command {
 		}
 		if err != nil {
 			failure := apijson.NotFound(record, r.Gaps...)
-			if err := a.result(failure, func() { a.noteConflicts(record) }); err != nil {
+			if err := a.result(failure, func() { a.noteConflicts(ctx, c, record) }); err != nil {
 				return err
 			}
 			return failure.Error
@@ -61,7 +61,7 @@ func (a *app) getCommand() *cobra.Command {
 				a.printRaw(r.Value, "\n")
 			}
 			a.notef("version %s, by %s at %s", r.Version, r.Actor, timeText(cmp.Or(record.Commit, record.Version)))
-			a.noteConflicts(record)
+			a.noteConflicts(ctx, c, record)
 		})
 	})
 }
@@ -240,7 +240,7 @@ func (a *app) listingRecords(cmd *cobra.Command, fields *[]string, begin func(co
 		if err != nil {
 			return err
 		}
-		a.noteMarked(marked)
+		a.noteMarked(ctx, c, marked)
 		return saveReadSet(client.ReadSet(shown.readSet()))
 	})
 }

@@ -64,12 +64,17 @@ func (a *app) topCommand() *cobra.Command {
 
 // busiestRuns counts history, so writes pay nothing for it. Its span ends by the cluster's clock.
 func busiestRuns(ctx context.Context, c *client.Client, prefix string, span time.Duration, limit uint32) (_ []topRow, total uint64, _ error) {
-	now, err := c.FeedPage(ctx, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Prefix: prefix}, FromNow: true})
+	status, err := c.Service().Status(ctx, &recantpb.StatusRequest{})
 	if err != nil {
 		return nil, 0, err
 	}
+	cut, err := c.FeedPage(ctx, &recantpb.FeedRequest{Audit: &recantpb.AuditRequest{Prefix: prefix}, FromNow: true})
+	if err != nil {
+		return nil, 0, err
+	}
+	now := hlc.Timestamp(max(cut.AsOf, status.Now)) // a cut stays at the last change
 	count := func(by string, actors []string) (*recantpb.Summary, error) {
-		query := &recantpb.AuditRequest{Actors: actors, Prefix: prefix, From: uint64(hlc.Timestamp(now.AsOf).Add(-span)), To: now.AsOf + 1, Limit: max(limit, leastTopActors)}
+		query := &recantpb.AuditRequest{Actors: actors, Prefix: prefix, From: uint64(now.Add(-span)), To: uint64(now) + 1, Limit: max(limit, leastTopActors)}
 		return c.Summarize(ctx, &recantpb.SummarizeRequest{Audit: query, By: []string{by}})
 	}
 	all, err := count("actor", nil)

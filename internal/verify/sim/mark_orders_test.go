@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -74,6 +75,17 @@ func TestAPlanThatIsStartedWhileItLinksMarks(t *testing.T) {
 		s.slowLinks(-40*time.Millisecond, s.machines...)
 		if p.awaitMarks() == 0 {
 			t.Error("the pause came too late")
+		}
+	})
+}
+
+func TestIfCleanFailsOnlyTheItemsOfAShardThatIsDown(t *testing.T) {
+	withAGroupDown(t, func(s *scenario, via *machine, up cluster.GroupID) {
+		batch := &recantpb.WriteRequest{Writes: settingAll("1", s.keyInGroup("k", 0), s.keyInGroup("k", up)).Writes}
+		batch.Writes[0].IfClean, batch.Writes[1].IfClean = true, true
+		resp, err := call(via, api.Write, batch)
+		if err != nil || resp.Results[0].Error.GetCode() != recantpb.Code_CODE_UNAVAILABLE || resp.Results[1].Error != nil {
+			t.Errorf("the batch got %v, %v", resp, err)
 		}
 	})
 }

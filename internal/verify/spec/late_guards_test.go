@@ -10,7 +10,7 @@ import (
 
 func TestARollbacksGuardsGoByCommitTimes(t *testing.T) {
 	t.Parallel()
-	start(t).runAll(map[string]func(caller){"before from": warnsOfAMemberStoredPastFrom, "reverts": refusesARevertStoredPastTo})
+	start(t).runAll(map[string]func(caller){"before from": warnsOfAMemberStoredPastFrom, "reverts": refusesARevertStoredPastTo, "trial": triesWholeTransactions, "preview": previewsCommitTimes})
 }
 
 func (c caller) jobsTransaction() committed {
@@ -34,4 +34,29 @@ func refusesARevertStoredPastTo(c caller) {
 	key, commit := revert.Key, revert.Txn[:len(hlc.Max.String())]
 	c.call("POST", "/v1/rollbacks", object{"select": filter{Keys: []string{key}, From: commit, To: revert.Version, Reverts: "skip"}, "dry_run": true}).ok()
 	c.call("POST", "/v1/rollbacks", object{"select": filter{Keys: []string{key}, From: commit, To: revert.Version}, "dry_run": true}).fails("invalid")
+}
+
+func triesWholeTransactions(c caller) {
+	made := c.jobsTransaction().Results
+	commit, late := min(made[0].Version, made[1].Version), max(made[0].Version, made[1].Version)
+	tried := func(body object) int {
+		body["prefix"], body["rule"] = c.space, "false"
+		return decode[struct {
+			Total int `json:"total"`
+		}](c.call("POST", "/v1/guards/try", body).ok()).Total
+	}
+	same(c.T, "the changes up to a member's version", tried(object{"from": commit, "to": late}), 2)
+	same(c.T, "those from it", tried(object{"from": late}), 0)
+}
+
+func previewsCommitTimes(c caller) {
+	type timed struct {
+		Time string `json:"time"`
+	}
+	c.jobsTransaction()
+	commit := decode[timed](c.get(c.name("b")).ok())
+	samples := decode[struct {
+		Samples []timed `json:"samples"`
+	}](c.call("GET", rollbackPath(c.plan(c.everythingBy("job")))+"/preview", nil).ok()).Samples
+	same(c.T, "the samples' times", samples, []timed{commit, commit})
 }

@@ -13,6 +13,7 @@ func testMarksOfPlans(c caller) {
 		"scanned":     testIfCleanAfterAnEarlierScan,
 		"lookup":      testIfCleanAfterALookup,
 		"past values": testIfCleanTellsNoPastValue,
+		"hidden":      testIfCleanAfterTheRevertOfWhatWasHidden,
 	})
 }
 
@@ -210,4 +211,23 @@ func testIfCleanTellsNoPastValue(c caller) {
 	job.set(c.name("r/moved"), object{"n": 9})
 	c.markingPlan()
 	same(c.T, "those by a field that it changed", refusals("n"), always)
+}
+
+func testIfCleanAfterTheRevertOfWhatWasHidden(c caller) {
+	c.index("n")
+	job := c.actingFor("job")
+	c.set(c.name("deleted"), 1)
+	c.set(c.name("r/moved"), object{"n": 1})
+	scan := func() string { return c.listPage("/v1/records", 100, "", "prefix", c.name("del")).readSet() }
+	lookUp := func(n int) string { return c.query(object{"equals": n}).ok().readSet() }
+	sound := []string{scan(), lookUp(1)}
+	job.delete(c.name("deleted"), object{"overwrite": true}).ok()
+	job.set(c.name("r/moved"), object{"n": 2})
+	id := c.markingPlan()
+	scanned, looked, elsewhere := scan(), lookUp(1), lookUp(3)
+	c.control(id, "start").ok()
+	c.await(id, "complete")
+	same(c.T, "the refusal of a scan that missed a record", c.saveClean(scanned), "deleted")
+	same(c.T, "that of such a lookup", c.saveClean(looked), "r/moved")
+	same(c.T, "that of the others", c.saveClean(append(sound, elsewhere, scan(), lookUp(1))...), "")
 }

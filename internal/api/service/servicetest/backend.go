@@ -180,8 +180,6 @@ func (p parts) Read(ctx context.Context, after hlc.Timestamp, req *pb.ReadReques
 	return call(ctx, p, records.Author{After: after}, req, new(pb.ReadResponse))
 }
 
-func (parts) AddMarks(context.Context, string, []*pb.Record) error { return nil } // it has no rollbacks
-
 func (parts) MarkedIn(_ context.Context, _ string, _ bool, scans []*pb.ScanRange) ([]*pb.Record, error) {
 	return make([]*pb.Record, len(scans)), nil
 }

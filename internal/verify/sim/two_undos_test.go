@@ -12,14 +12,15 @@ import (
 // The undo of the tax makes the account clean, at some point of the undo of the fee.
 func TestAUnitThatIsLeftAmidAnotherUndoNamesItsReason(t *testing.T) {
 	slow.Test(t)
-	runScenario(t, oneGroup(3), func(s *scenario) {
+	runScenario(t, fourGroups(), func(s *scenario) {
+		s.slowLinks(10*time.Millisecond, s.machines...)
 		plan := func(run string) string {
 			p := &markingPlan{scenario: s}
 			p.id = answer(s, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: run, AllTime: true}, DryRun: true}).Id
 			p.awaitPlanned()
 			return p.id
 		}
-		for delay := -10 * time.Millisecond; delay < 40*time.Millisecond; delay += time.Millisecond {
+		for delay := time.Duration(0); delay < 150*time.Millisecond; delay += 5 * time.Millisecond {
 			account, line := fmt.Sprint("account/", delay), fmt.Sprint("line/", delay)
 			fee := settingAll(`{"fee":1}`, account, line)
 			fee.Writes[0].Run, fee.Writes[1].Run = line, line

@@ -15,7 +15,15 @@ Testers showed two ways in which the side that a takeover gives up escaped notic
 | Look each declared read up before the save | A call to another group on the path of every save |
 | Look it up in the gap's trace (chosen) | Exact, and off the callers' path. It lasts for good, since nothing says when the old side has stopped |
 
-Only the last was built. The trace reads ahead by up to 16,384 changes, asks each group once for the batch, and then reads those changes again. A version that is its key's newest is found with no read of history.
+Only the last was built. A trace reads ahead by up to 16,384 changes, asks each group once for the batch, and then reads those changes again. A version that is its key's newest is found with no read of history.
+
+At first the window that all resting rollbacks share marked any read past the gap as possibly lost, so the gap's trace read every window again. Now that window asks once, and is marked only if a version is missing or the question fails.
+These are the three nodes' µs of CPU for a change after a takeover, with 400,000 small changes that each declare one read. The machine was overloaded with other work, and runs took turns.
+
+| | Before the fix | With it |
+| --- | --- | --- |
+| Every window read again | 27, 39, 45; 36, 43, 45 | 37, 51, 47; 41, 44, 46 |
+| One question for each window | 42, 39, 41 | 36, 40, 40 |
 
 A horizon was weighed: stop looking once every fenced node is back or removed. A removed node can still run, and a restore has no such moment, so it would have been a silent bound.
 

@@ -32,6 +32,9 @@ type Losses struct {
 	kept            map[change.Ref]bool
 	// unmoved has each move that Probe has ruled out, and missing each change.Ref that it or LookAhead has not found.
 	unmoved, missing sync.Map
+	// noted are the reads in the tail that history has yet to be asked for.
+	noted      []change.Ref
+	notedBytes int
 	// history is nil if every version that may be lost counts.
 	history *Lookup
 }
@@ -42,7 +45,7 @@ type move struct {
 	gap    cluster.Gap
 }
 
-// PossibleLosses takes every version in a layout's gaps for lost. It returns nil if there is no gap.
+// PossibleLosses takes every version in a layout's gaps for lost, and leaves their tails to Note and Ask. It returns nil if there is no gap.
 func PossibleLosses(layout *cluster.Layout) *Losses {
 	if len(layout.Gaps) == 0 {
 		return nil
@@ -173,7 +176,7 @@ func (l *Losses) lacks(read change.Ref, partitions recantpb.Partitions) bool {
 	case slices.ContainsFunc(l.gaps, spans):
 		return !l.kept[read]
 	}
-	return l.mayLackInTail(read, partitions) && (l.history == nil || has(&l.missing, read))
+	return l.mayLackInTail(read, partitions) && has(&l.missing, read)
 }
 
 // ReadBy returns the first lost version that c declared, or else the prefix and the moment of its first scan in a gap, or else

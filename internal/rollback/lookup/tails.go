@@ -21,6 +21,9 @@ import (
 // A look ahead ends after so many changes, or so many bytes of reads to ask about.
 const aheadChanges, aheadBytes = 1 << 14, 1 << 18
 
+// askedAtOnce of the longest keys fit in one call.
+const askedAtOnce = 1 << 11
+
 // tail is zero for an epoch that has none.
 type tail struct{ after hlc.Timestamp }
 
@@ -44,32 +47,46 @@ func (l *Losses) AsksAhead() bool {
 	return l != nil && l.history != nil && l.tail.after != 0 && len(l.earlier) == 0
 }
 
-// LookAhead asks history for the versions in the tail that the first of some changes declare. It returns the last change that
-// it has seen, or zero if there is none.
-func (l *Losses) LookAhead(ctx context.Context, changes iter.Seq2[*change.Change, error], partitions recantpb.Partitions) (last hlc.Timestamp, _ error) {
-	var reads []change.Ref
-	seen, bytes := 0, 0
+// LookAhead is Note and Ask for the first of some changes. It returns the last that it has seen, or zero if there is none.
+func (l *Losses) LookAhead(ctx context.Context, changes iter.Seq2[*change.Change, error], partitions recantpb.Partitions) (last hlc.Timestamp, err error) {
+	seen := 0
 	for c, err := range changes {
 		if err != nil {
 			return 0, err
 		}
-		for _, read := range c.Reads {
-			if l.mayLackInTail(read, partitions) && !recantpb.IsSystemKey(c.Key) {
-				reads, bytes = append(reads, change.Ref{Key: strings.Clone(read.Key), Version: read.Version}), bytes+len(read.Key)+8
-			}
-		}
-		if last, seen = c.Version, seen+1; seen == aheadChanges || bytes >= aheadBytes {
+		l.Note(c, partitions)
+		if last, seen = c.Version, seen+1; seen == aheadChanges || l.notedBytes >= aheadBytes {
 			break
 		}
 	}
-	if len(reads) == 0 {
-		return last, nil
+	_, err = l.Ask(ctx, l.history)
+	return last, err
+}
+
+// Note keeps the versions in the tail that a change declares. It and Ask belong to one goroutine.
+func (l *Losses) Note(c *change.Change, partitions recantpb.Partitions) {
+	for _, read := range c.Reads {
+		if l.mayLackInTail(read, partitions) && !recantpb.IsSystemKey(c.Key) {
+			l.noted, l.notedBytes = append(l.noted, change.Ref{Key: strings.Clone(read.Key), Version: read.Version}), l.notedBytes+len(read.Key)+8
+		}
 	}
+}
+
+// Ask reports whether history lacks any of the versions that have been noted since the last call. ReadBy then knows which.
+func (l *Losses) Ask(ctx context.Context, history *Lookup) (lacksSome bool, _ error) {
+	noted := l.noted
+	l.noted, l.notedBytes = nil, 0
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
-	missing, err := route.Replan(func() ([]change.Ref, error) { return l.history.MissingOf(ctx, reads) })
-	for _, read := range missing {
-		l.missing.Store(read, true)
+	for reads := range slices.Chunk(noted, askedAtOnce) {
+		missing, err := route.Replan(func() ([]change.Ref, error) { return history.MissingOf(ctx, reads) })
+		if err != nil {
+			return false, err
+		}
+		for _, read := range missing {
+			lacksSome = true
+			l.missing.Store(read, true)
+		}
 	}
-	return last, err
+	return lacksSome, nil
 }

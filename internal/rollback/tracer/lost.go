@@ -3,6 +3,7 @@ package tracer
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -10,6 +11,8 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/target"
 	"github.com/harbor-mutual/recant/internal/store"
 )
+
+const labelPatience = time.Second
 
 // learnLosses must succeed before the source's first LostRead.
 func (s *source) learnLosses(ctx context.Context, history *lookup.Lookup) (err error) {
@@ -86,6 +89,21 @@ func (s *source) LostRead(c *change.Change) change.Ref {
 	if s.pass == nil && read.Version != 0 {
 		s.labels[target.LostRead] = true
 		return change.Ref{}
+	} else if s.pass == nil {
+		s.losses.Note(c, s.Partitions())
 	}
 	return read
+}
+
+// labelTail ends the reading of a window for no pass. Nearly all changes declare some version in a gap's tail, so to label them
+// all would have its trace read every window again.
+func (s *source) labelTail(ctx context.Context, history *lookup.Lookup) {
+	if s.losses == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, labelPatience)
+	defer cancel()
+	if lacksSome, err := s.losses.Ask(ctx, history); lacksSome || err != nil { // that trace then asks again, and no other waits
+		s.labels[target.LostRead] = true
+	}
 }

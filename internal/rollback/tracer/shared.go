@@ -99,8 +99,9 @@ func (s *Tracer) shareIn(ctx context.Context, all *parts, job *budget.Job, req *
 		}
 		w = &sharedWindow{id: req.GetStep(), labels: target.Labels{}}
 		var resp *pb.StepResponse
-		w.window, resp, err = trace.ReadToKeep(ctx, &source{Group: r.Store(), labels: w.labels, losses: lookup.PossibleLosses(s.rt.Layout())}, job, req)
-		if err == nil {
+		source := &source{Group: r.Store(), labels: w.labels, losses: lookup.PossibleLosses(s.rt.Layout())}
+		if w.window, resp, err = trace.ReadToKeep(ctx, source, job, req); err == nil {
+			source.labelTail(ctx, s.lookup)
 			all.shared.add(w)
 		}
 		return w, resp, err

@@ -161,9 +161,8 @@ type kitSample struct {
 func (s *kitSample) at(floor hlc.Timestamp) (wanted, lacking int64, _ error) {
 	versions, err := s.versionsAt(floor)
 	var found kitBatch
-	for left := slices.DeleteFunc(slices.Clone(versions), func(v hlc.Timestamp) bool { return s.sizes[v] > 0 }); len(left) > 0 && err == nil; {
-		batch := left[:found.nextSize(len(left))]
-		left, err = left[len(batch):], cmp.Or(s.step(), s.group.collectKits(batch, &found), found.each(func(version hlc.Timestamp, kit []byte) error {
+	for left := slices.DeleteFunc(slices.Clone(versions), func(v hlc.Timestamp) bool { return s.sizes[v] > 0 }); len(left) > 0 && err == nil; left = left[len(found.versions):] {
+		err = cmp.Or(s.step(), collectNextKits(s.group, left, &found), found.each(func(version hlc.Timestamp, kit []byte) error {
 			s.sizes[version] = int64(len(kit))
 			return nil
 		}))

@@ -272,7 +272,7 @@ func (m *Imaging) kits(rows *kv.Cursor, at Place) error {
 	}
 	var last hlc.Timestamp
 	add := func(version hlc.Timestamp, kit []byte) error {
-		if w.full() { // a batch is sized by the one before, so it may be far larger than an object
+		if w.full() {
 			if err := end(last); err != nil {
 				return err
 			}
@@ -281,7 +281,7 @@ func (m *Imaging) kits(rows *kv.Cursor, at Place) error {
 		return question.add(version, kit)
 	}
 	for found := (&kitBatch{bases: []hlc.Timestamp{g.Floor()}}); len(heads) > 0; heads = heads[len(found.versions):] {
-		if err := cmp.Or(m.Job.Step(), g.collectKits(heads[:found.nextSize(len(heads))], found)); err != nil {
+		if err := cmp.Or(m.Job.Step(), collectNextKits(g, heads, found)); err != nil {
 			return err
 		}
 		if err := found.each(add); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,10 +19,29 @@ type kitBatch struct {
 	bases []hlc.Timestamp
 	// mayNameCopies is for kits that stay above this replica's floor.
 	mayNameCopies bool
+	// bounded has put take no more than mostBatchBytes.
+	bounded bool
 }
 
 // batchBytes is about the most memory that a batch should take. It is a millisecond's work at most.
 const batchBytes = 256 << 10
+
+// Large kits may follow small ones, so a batch that passes mostBatchBytes is begun again with fewer.
+const mostBatchBytes = 8 << 20
+
+var errBatchFull = errors.New("the batch of kits is full")
+
+// collectNextKits is collectKits for the first few of some versions. into.versions says which.
+func collectNextKits(g *Group, left []hlc.Timestamp, into *kitBatch) error {
+	for size := into.nextSize(len(left)); ; size = max(size/8, 1) {
+		into.bounded = size > 1
+		if err := g.collectKits(left[:size], into); !errors.Is(err, errBatchFull) {
+			return err
+		}
+	}
+}
+
+func (b *kitBatch) full() bool { return b.bounded && len(b.memory) > mostBatchBytes }
 
 // nextSize returns how many versions to take next, going by the size of the last ones' kits.
 func (b *kitBatch) nextSize(left int) int {
@@ -37,6 +57,9 @@ func (b *kitBatch) reset(versions []hlc.Timestamp) {
 }
 
 func (b *kitBatch) put(version hlc.Timestamp, encoded []byte) {
+	if b.full() {
+		return
+	}
 	i, _ := slices.BinarySearch(b.versions, version)
 	b.memory = append(b.memory, encoded...)
 	b.kits[i] = b.memory[len(b.memory)-len(encoded):]
@@ -69,6 +92,9 @@ func (g *Group) collectKits(versions []hlc.Timestamp, into *kitBatch) error {
 			partial = append(partial, kitOrder{version: version, earlier: version})
 		}
 	})
+	if into.full() {
+		return errBatchFull
+	}
 	for i, version := range versions {
 		if into.kits[i] == nil && !slices.ContainsFunc(partial, func(c kitOrder) bool { return c.version == version }) {
 			lacking = append(lacking, kitOrder{version: version})
@@ -81,7 +107,9 @@ func (g *Group) collectKits(versions []hlc.Timestamp, into *kitBatch) error {
 	}
 	g.columns[metaColumn].Prefetch(changes)
 	return buildKits(g, append(lacking, partial...), limit, func(version hlc.Timestamp, encoded []byte) error {
-		into.put(version, encoded)
+		if into.put(version, encoded); into.full() {
+			return errBatchFull
+		}
 		return nil
 	})
 }

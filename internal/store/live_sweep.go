@@ -302,8 +302,8 @@ func (g *Group) rewrite(plan *sweep, parts []live.Part, step func() error) error
 func (g *Group) writePart(span Range, plan *sweep, step func() error) (hlc.Timestamp, error) {
 	found := kitBatch{bases: plan.bases, mayNameCopies: plan.mayNameCopies}
 	return g.fillPart(span, within(plan.wanted, span), func(part *live.Builder, versions []hlc.Timestamp) (int, error) {
-		batch := versions[:found.nextSize(len(versions))]
-		return len(batch), cmp.Or(step(), g.collectKits(batch, &found), found.each(part.Add))
+		err := cmp.Or(step(), collectNextKits(g, versions, &found), found.each(part.Add))
+		return len(found.versions), err
 	})
 }
 

@@ -90,7 +90,7 @@ func (g *Group) supplyKits(out *chunkWriter, request *codec.Reader) error {
 		return err
 	}
 	for found := new(kitBatch); len(versions) > 0; versions = versions[len(found.versions):] {
-		if err := g.collectKits(versions[:found.nextSize(len(versions))], found); err != nil {
+		if err := collectNextKits(g, versions, found); err != nil {
 			// The versions are the caller's word, so the absence of one is not this replica's damage.
 			return fmt.Errorf("building kits: %s", err.Error())
 		}

@@ -37,8 +37,9 @@ type Archiver struct {
 	readBack *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
 	listed   *route.Method[*archiverpb.BundleKeys, *archiverpb.BundleNames]
 	marked   *route.Method[*archiverpb.ReadBackRequest, *archiverpb.ReadBack]
-	// Only the goroutine that moves history uses this.
+	// Only the goroutine that moves history uses these.
 	decisions *decisions
+	readings  store.Readings
 
 	// Only the scrub uses these.
 	markerChecked time.Time
@@ -71,7 +72,7 @@ type progress struct {
 
 // New registers its methods with the router.
 func New(rt *route.Router, host *replica.Host, places *archive.Archive) *Archiver {
-	a := &Archiver{host: host, archive: places, decisions: newDecisions(rt), progress: map[*replica.Replica]*progress{}}
+	a := &Archiver{host: host, archive: places, decisions: newDecisions(rt), readings: store.Readings{}, progress: map[*replica.Replica]*progress{}}
 	a.readBack = route.Register(rt, "archiver.ReadBack", route.AnyReplica, a.serveReadBack)
 	a.listed = route.Register(rt, "archiver.Listed", route.Leader, serveListed)
 	a.marked = route.Register(rt, "archiver.Marked", route.AnyReplica, a.serveMarked)
@@ -144,6 +145,7 @@ func (a *Archiver) progressOf(r *replica.Replica) *progress {
 			}
 		}
 		a.progress[r] = &progress{work: r.Store().Archiving(), copying: r.Store().Archiving()}
+		a.progress[r].work.Shared = a.readings
 	}
 	return a.progress[r]
 }

@@ -27,6 +27,9 @@ const (
 // Archiving takes one replica's segments through the steps in archived.go. It is for one goroutine, and what it
 // remembers need not outlast the process.
 type Archiving struct {
+	// Shared is for all of a node's replicas.
+	Shared Readings
+
 	group   *Group
 	archive *archive.Archive
 	// Invariant: each local segment below readBack has been compared with its bundle, in this generation of the files
@@ -229,6 +232,9 @@ func (a *Archiving) compare(ctx context.Context, job archive.Job, col int, e col
 	if err != nil {
 		return err
 	}
+	if a.Shared.byAnother(a, a.readingOf(b, e)) {
+		return nil
+	}
 	stored, err := from.Get(ctx, job, b.Bundle)
 	if errors.Is(err, archive.ErrBad) { // it has been lost since, or went to an earlier place
 		if _, againErr := a.group.upload(ctx, job, from, col, e, &b); !errors.Is(againErr, column.ErrNotLocal) {
@@ -245,6 +251,7 @@ func (a *Archiving) compare(ctx context.Context, job archive.Job, col int, e col
 	if err := column.SameRecords(e, own, b.Entry, stored); err != nil {
 		return fmt.Errorf("%s is not this replica's %s segment %d: %w", b.Name(), columnNames[col], e.Number, err)
 	}
+	a.Shared.add(a, a.readingOf(b, e))
 	return nil
 }
 

@@ -72,3 +72,27 @@ func TestHeirsScrubTheirParentsBundlesOnce(t *testing.T) {
 		s.requireAllRefusalsFound(vault)
 	})
 }
+
+func TestHeirsOnOneNodeReadTheirParentsBundlesBackOnce(t *testing.T) {
+	sh := archiveShape()
+	sh.groups = 1
+	runScenario(t, sh, func(s *scenario) {
+		for premium := range 40 {
+			s.edit("clerk", premium)
+		}
+		s.splitInto(4)
+		s.awaitGroups(4)
+		s.write(s.machines[0], 40)
+		time.Sleep(time.Minute)
+		before, vault := s.machines[0].segments(), s.useArchive(time.Minute)
+		s.awaitEviction(before/2, s.machines...)
+		var stored int64
+		for _, bundle := range vault.Bundles() {
+			stored += int64(len(bundle))
+		}
+		// Each heir's leader reads back what it uploads, each node compares once, and one pass of the scrub has begun.
+		if most := (4 + 3 + 1) * stored; vault.Sent() > most {
+			s.t.Errorf("%d bytes were read of %d", vault.Sent(), stored)
+		}
+	})
+}

@@ -57,7 +57,7 @@ and gave its oldest changes in 0.07 s. `verify` found all 18 replicas intact in 
 - The rows of the chain and the index are in the copy, at up to 2.5 bytes a change, or 0.4 from a cluster with an archive. They could be fetched after the start, as a healing replica's are.
 - A node that is killed begins a group's copy again, though not its kits.
 - A former key's statement is not passed on, so the first images after the authority is replaced send every bundle again.
-- Nothing checks an image against the chain until a restored cluster is verified. `backup check` could, with a store of its own.
-- Heirs each read the bundles that they share when the first images are taken, and each counts them as uncopied.
+- Heirs each read the bundles that they share when the first images are taken.
+- [A later page](proving-a-backup.md) has how an image and the copy came to be proved.
 - A backup still passes through one machine. With bundles in the place, its pieces could go.
 - The index of reads is not in an image, so the first summary or trace of old history builds it from the place.

@@ -132,12 +132,10 @@ func (s *Images) beginImage(ctx context.Context, layout *cluster.Layout, at *sou
 	return s.begin.Call(ctx, cluster.GroupID(at.Group), at)
 }
 
-func (s *Images) serveBegin(ctx context.Context, r *replica.Replica, at *sourcepb.ImagePosition) (_ *sourcepb.ImagePage, err error) {
-	sent := &evidence.Image{}
-	if len(at.After) > 0 {
-		if sent, err = s.notary.OpenOwnImage(at.After); err != nil {
-			return nil, err
-		}
+func (s *Images) serveBegin(ctx context.Context, r *replica.Replica, at *sourcepb.ImagePosition) (*sourcepb.ImagePage, error) {
+	sent, sign, err := s.notary.ResumeImage(at.After)
+	if err != nil {
+		return nil, err
 	}
 	if err := s.router.ReachStamp(ctx, r, hlc.Timestamp(at.From)); err != nil {
 		return nil, err
@@ -164,13 +162,13 @@ func (s *Images) serveBegin(ctx context.Context, r *replica.Replica, at *sourcep
 	}
 	s.workers.Go(func() {
 		defer close(m.pages)
-		m.failure = s.make(making, r, maker, sent, m.pages)
+		m.failure = s.make(making, r, maker, sent, sign, m.pages)
 	})
 	return &sourcepb.ImagePage{Next: &sourcepb.ImagePosition{Group: at.Group, Node: uint32(s.host.Self), Image: m.id}}, nil
 }
 
 // make cuts the objects into pages, and hashes them. The last page has only the statement of the whole.
-func (s *Images) make(ctx context.Context, r *replica.Replica, maker *store.Imaging, sent *evidence.Image, pages chan<- *recantpb.BackupImage) error {
+func (s *Images) make(ctx context.Context, r *replica.Replica, maker *store.Imaging, sent *evidence.Image, sign func() ([]byte, error), pages chan<- *recantpb.BackupImage) error {
 	pace := s.host.Budget.Start(budget.Export, budgetCaller)
 	defer pace.Pause()
 	maker.Job = archive.Job{Step: func() error { return errors.Join(ctx.Err(), pace.Step(ctx)) }, Pause: pace.Pause, Awaited: true}
@@ -206,7 +204,7 @@ func (s *Images) make(ctx context.Context, r *replica.Replica, maker *store.Imag
 		case store.ImageBundles:
 			sent.AddBundle(o.Bundle)
 			sent.UpTo, sent.Chain, end.Bundle = evidence.Stamp(o.At.Stamp), evidence.Hash(o.At.Chain), o.Bundle.Append(nil)
-			if end.Signed, err = s.notary.SignImage(sent); err != nil {
+			if end.Signed, err = sign(); err != nil {
 				return err
 			}
 		case store.ImageCopy:
@@ -221,7 +219,7 @@ func (s *Images) make(ctx context.Context, r *replica.Replica, maker *store.Imag
 		return err
 	}
 	sent.UpTo, sent.Chain = evidence.Stamp(at.Stamp), evidence.Hash(at.Chain)
-	signed, err := s.notary.SignImage(sent)
+	signed, err := sign()
 	if err != nil {
 		return err
 	}

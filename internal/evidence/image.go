@@ -1,7 +1,9 @@
 package evidence
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -43,12 +45,17 @@ func (m *Image) Place() store.Place {
 // Shards returns those whose heads it has.
 func (m *Image) Shards() cluster.Span { return cluster.Span{First: m.FirstShard, Last: m.LastShard} }
 
-// SignImage signs what the node has handed out.
-func (n *Notary) SignImage(m *Image) ([]byte, error) { return n.signer.sign(imageKind, m) }
+// BlankImage is what a caller goes on from who has no bundles yet. It only names the key that is to sign.
+func BlankImage(key string) []byte { return fmt.Appendf(nil, `{"key":%q}`, key) }
 
-// OpenOwnImage is OpenImage with the key that SignImage uses. So what a former key has stated never gets a new one's signature.
-func (n *Notary) OpenOwnImage(text []byte) (*Image, error) {
-	return OpenImage(text, n.signer.PublicKey())
+// ResumeImage returns what has been handed out, if anything, and what signs the rest. That has the same key, as the node that began the
+// backup may have another than this one, and what a former key has stated must never get a new one's signature.
+func (n *Notary) ResumeImage(text []byte) (sent *Image, sign func() ([]byte, error), err error) {
+	signer := n.signer.namedIn(text)
+	if sent = new(Image); len(text) > 0 && !bytes.Equal(text, BlankImage(signer.PublicKey())) {
+		sent, err = OpenImage(text, signer.PublicKey())
+	}
+	return sent, func() ([]byte, error) { return signer.sign(imageKind, sent) }, err
 }
 
 // OpenImage returns the statement in a document, if key signed it.

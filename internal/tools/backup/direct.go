@@ -30,6 +30,9 @@ func (b *Backup) RestoreDirect(ctx context.Context, o node.InitOptions, place st
 	if o, _, err = b.shape(o); err != nil {
 		return nil, "", err
 	}
+	if o.Epochs, err = b.epochs(ctx); err != nil {
+		return nil, "", err
+	}
 	o.Fetch = &node.BackupOrder{Place: place, Backup: b.Cut().String(), Key: b.Key()}
 	listed := newListing(b.shelf)
 	for g := range b.Groups {

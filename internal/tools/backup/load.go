@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -154,9 +155,20 @@ func (l *loader) loadHistoryOf(ctx context.Context, g int, progress *Progress) e
 		return err
 	}
 	held, _ := l.stamps(g)
-	return l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
+	err = l.readHistory(ctx, g, held, progress, func(changes []*store.Packed, upTo hlc.Timestamp) error {
 		return l.loadRun(g, lineage, changes, store.Range{After: held, UpTo: upTo})
 	})
+	if err != nil || len(l.heirs[g]) > 1 { // those have other chains, and openPrepared has checked what they held
+		return err
+	}
+	// Only the last run meets what the cluster signed, and an earlier attempt may have loaded the others from another manifest.
+	for _, replica := range l.replicas(l.heirs[g][0]) {
+		if _, chain := replica.Ancestry(); store.Hash(chain) != l.Checkpoint.Groups[g].End().Chain {
+			return fmt.Errorf("what has been loaded of group %d is not the history that the cluster signed, as %w or had been; "+
+				"check it, and restore it again into new folders", g, errAltered)
+		}
+	}
+	return nil
 }
 
 // loadRun gives a run, or the rest of one, to the replicas whose stamps are from span's start to below its end.

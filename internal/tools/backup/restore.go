@@ -8,14 +8,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/durable"
+	"github.com/harbor-mutual/recant/internal/base/format"
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/evidence"
 	"github.com/harbor-mutual/recant/internal/node"
+	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -94,7 +100,6 @@ func isAt(file *os.File, path string) bool {
 // shape fills in what a new cluster takes from the backup, and returns what each of the backup's groups becomes there.
 func (b *Backup) shape(o node.InitOptions) (_ node.InitOptions, heirs [][]cluster.GroupID, err error) {
 	o.Shards, o.Groups, o.Cut = int(b.Checkpoint.Shards), cmp.Or(o.Groups, len(b.Groups)), b.Cut().Time()
-	o.Epochs = b.Checkpoint.Epochs
 	o.Gaps, o.LogEnds, o.Partitions = evidence.GapsOf(b.Checkpoint.Gaps), evidence.GapsOf(b.Checkpoint.LogEnds), b.Checkpoint.Partitions
 	o.Origin = &node.Origin{Backup: b.Cut().String(), Cluster: b.Checkpoint.Cluster, Final: b.Final() && !b.MayBeBehind, Key: b.Key()}
 	if o.Ranges, heirs, err = b.heirsIn(o.Groups); err != nil {
@@ -108,12 +113,37 @@ func (b *Backup) shape(o node.InitOptions) (_ node.InitOptions, heirs [][]cluste
 	return o, heirs, nil
 }
 
+// epochs returns the highest number that a recovery has taken. A backup from before format 5 does not say, so its history is searched.
+func (b *Backup) epochs(ctx context.Context) (uint64, error) {
+	if b.Format.Has(format.BackupEpochs) {
+		return b.Checkpoint.Epochs, nil
+	}
+	highest := make([]uint64, len(b.Groups))
+	err := eachGroup(ctx, b.Groups, func(ctx context.Context, g int) error {
+		return b.readHistory(ctx, g, 0, new(Progress), func(changes []*store.Packed, _ hlc.Timestamp) error {
+			for _, c := range changes {
+				if text, ok := strings.CutPrefix(c.Key(), store.RecoveryPrefix); ok {
+					epoch, _ := strconv.ParseUint(text, 10, 64) // any other record there counts as none
+					highest[g] = max(highest[g], epoch)
+				}
+			}
+			return nil
+		})
+	})
+	return slices.Max(highest), err
+}
+
 // restore loads the history and, to finish, the rows.
 func (b *Backup) restore(ctx context.Context, o node.InitOptions, progress *Progress, finish bool) (_ *outcome, err error) {
 	l, dir := &loader{Backup: b, planned: !finish, finishing: finish}, o.Dir
 	draft, prepared := filepath.Join(dir, stagingDir, finishedDir), filepath.Join(dir, PreparedDir)
 	if o, l.heirs, err = b.shape(o); err != nil {
 		return nil, err
+	}
+	if finish {
+		if o.Epochs, err = b.epochs(ctx); err != nil {
+			return nil, err
+		}
 	}
 	o.Dir = draft
 	made, err := b.initialize(o, dir)

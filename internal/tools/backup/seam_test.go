@@ -103,6 +103,18 @@ func TestARestoreTakesNoNumberOfARecoveryThatLostNothing(t *testing.T) {
 	}
 }
 
+func TestARestoreOfAnOlderBackupTakesNoRecoverysNumber(t *testing.T) {
+	original, ctx := start(t, 1), t.Context()
+	plan := must(original.Service().PlanRecovery(ctx, &recantpb.PlanRecoveryRequest{}))
+	must(original.Service().Recover(ctx, &recantpb.RecoverRequest{Plan: plan.Id, Reason: "a rehearsal"}))
+	original.await("its record", func() bool { return len(original.history("_recovery/1", 0)) > 0 })
+	b, _ := original.take(folderShelf(t.TempDir()))
+	b.Format, b.Checkpoint.Epochs = 4, 0
+	if gaps := restore(t, b, 1).gaps(); len(gaps) != 1 || gaps[0].Epoch != 2 {
+		t.Errorf("after recovery 1, a restore has the gaps %v", gaps)
+	}
+}
+
 // The gap is given an end that no group has reached, as a quiet one may not have after a real restore.
 func TestNowIsNeverInARestoresGap(t *testing.T) {
 	end := hlc.FromTime(time.Now().Add(time.Hour))

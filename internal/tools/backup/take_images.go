@@ -136,6 +136,9 @@ func (m *imager) copyImage(ctx context.Context, g int, so *imageSoFar) (*image, 
 
 func (m *imager) readImage(ctx context.Context, g int, so *imageSoFar) (*image, error) {
 	req := &recantpb.ReadBackupImageRequest{Group: uint32(m.Checkpoint.GroupRanges()[g].Group), After: so.signed}
+	if so.signed == nil {
+		req.After = evidence.BlankImage(m.Key())
+	}
 	made, object := &image{}, []byte(nil)
 	for {
 		page, err := m.cluster.ReadBackupImage(ctx, req)
@@ -219,7 +222,9 @@ func (f *freshImages) adopt(ctx context.Context, t *taker) error {
 	}
 	m := &imager{taker: t, listed: newListing(t.shelf)}
 	for g := range images {
-		t.Groups[g].Image = images[g]
+		if t.Groups[g].Image = images[g]; evidence.SignerOf(images[g].Signed) != t.Key() {
+			return errors.New("the node has begun to sign with another key since the images were made; back up again")
+		}
 		signed, err := t.openImage(g)
 		if err == nil {
 			err = t.checkPlace(ctx, g, signed)

@@ -10,14 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/evidence/evidencetest"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/store/live"
 	"github.com/harbor-mutual/recant/internal/tools/backup"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 func TestAnImagesObjectsStaySmallWhereLargeRecordsFollowSmallOnes(t *testing.T) {
@@ -58,6 +61,43 @@ func TestNoBackupListsAnImageWithALostBundle(t *testing.T) {
 	must(0, os.Remove(glob(place, "bundles/*/*")[0]))
 	if plain, _ := s.take(to); plain.Check(ctx, &backup.Progress{}) != nil {
 		t.Error("a backup with no new images does not pass its check")
+	}
+}
+
+func TestANodeServesNothingThatItLoadedFromAnAlteredManifest(t *testing.T) {
+	s, foreign, place := startWith(t, 1, withGroups(1)), startWith(t, 1, withGroups(1)), t.TempDir()
+	s.put("clerk", 2)
+	s.take(folderShelf(place))
+	foreign.put("forger", 1)
+	other, _ := foreign.take(folderShelf(place + "/other"))
+	for _, path := range glob(place, "other/pieces/*") {
+		must(0, os.Rename(path, strings.Replace(path, "/other/", "/", 1)))
+	}
+	s.put("clerk", 3)
+	b, _ := s.take(folderShelf(place))
+	f, forged := newFetcher(t, b, place, 1), must(backup.Open(t.Context(), folderShelf(place), b.Cut(), b.Key()))
+	forged.Groups[0].History[0] = other.Groups[0].History[0]
+	for _, manifest := range []*backup.Backup{forged, b} {
+		manifest.Save(t)
+		if _, err := f.fetch(0, allReads); !strings.Contains(fmt.Sprint(err), "has been altered") {
+			t.Errorf("loading gives %v", err)
+		}
+	}
+}
+
+func TestImagesHaveTheBackupsKeyWhileNodesSignWithTwo(t *testing.T) {
+	slow.Test(t)
+	s, next := startWith(t, 3, withGroups(3)), must(cluster.NewAuthority("next"))
+	s.put("loader", 20)
+	s.takeStep((*cluster.Identity).Trust, next, 0, 1, 2)
+	s.takeStep((*cluster.Identity).Use, next, 0)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+s.Token)
+	via, to := recantpb.NewBackupsClient(s.Conn(t, 0)), folderShelf(t.TempDir())
+	for range 2 { // the second goes on from the first
+		b := must(backup.Take(ctx, via, to, false, &backup.Progress{}))
+		if _, err := backup.TakeImages(ctx, via, b, true, &backup.Progress{}); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -85,5 +85,5 @@ An outage of an hour was not run. The simulation has one of 100 s, with the log 
 
 ## What is left
 
-- While it fetches copies, the standby has no common moment, and refuses to take over. It could go on from each group's own end, as a recovery does, at the price of torn transactions.
+- While it fetches copies, the standby [keeps its old cut](standby-decisions.md), unless it has only one mirror of each group.
 - A standby that misses the end of a parent's log copies each heir whole.

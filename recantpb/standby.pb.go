@@ -29,8 +29,12 @@ type StandbyStatus struct {
 	// Why not.
 	Lacking string `protobuf:"bytes,2,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// The last version up to which it was known to have every change, and how long ago that was. Both are zero if there is none.
-	Cut           uint64  `protobuf:"fixed64,3,opt,name=cut,proto3" json:"cut,omitempty"`
-	LagS          float64 `protobuf:"fixed64,4,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
+	Cut  uint64  `protobuf:"fixed64,3,opt,name=cut,proto3" json:"cut,omitempty"`
+	LagS float64 `protobuf:"fixed64,4,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
+	// What keeps it from being whole: it could not take over, it is far behind, or some mirror is not in step. Empty if it is whole.
+	Incomplete string `protobuf:"bytes,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// What its cut waits for, if it is far behind.
+	HeldBy        string `protobuf:"bytes,6,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,16 +97,34 @@ func (x *StandbyStatus) GetLagS() float64 {
 	return 0
 }
 
+func (x *StandbyStatus) GetIncomplete() string {
+	if x != nil {
+		return x.Incomplete
+	}
+	return ""
+}
+
+func (x *StandbyStatus) GetHeldBy() string {
+	if x != nil {
+		return x.HeldBy
+	}
+	return ""
+}
+
 var File_recantpb_standby_proto protoreflect.FileDescriptor
 
 const file_recantpb_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16recantpb/standby.proto\x12\trecant.v1\"f\n" +
+	"\x16recantpb/standby.proto\x12\trecant.v1\"\x9f\x01\n" +
 	"\rStandbyStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
 	"\alacking\x18\x02 \x01(\tR\alacking\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x06R\x03cut\x12\x13\n" +
-	"\x05lag_s\x18\x04 \x01(\x01R\x04lagSBV\n" +
+	"\x05lag_s\x18\x04 \x01(\x01R\x04lagS\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\tR\n" +
+	"incomplete\x12\x17\n" +
+	"\aheld_by\x18\x06 \x01(\tR\x06heldByBV\n" +
 	"\x1acom.harbormutual.recant.v1B\fStandbyProtoP\x01Z(github.com/harbor-mutual/recant/recantpbb\x06proto3"
 
 var (

@@ -13,6 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/strict"
+	"github.com/harbor-mutual/recant/internal/control/plan"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -32,6 +33,9 @@ func (c *Control) ask(ctx context.Context, a *wire.Amendment) (*cluster.Layout, 
 
 func (c *Control) takeAmendment(ctx context.Context, r *replica.Replica, a *wire.Amendment) (*wire.LayoutChanges, error) {
 	err := c.update(ctx, r, func(w *store.Writer, l *cluster.Layout) (*cluster.Layout, error) {
+		if n, err := l.Named(a.GetSetState().GetName()); err == nil && a.Refusal == nil && cluster.State(a.GetSetState().GetState()) != cluster.Active {
+			a.Refusal = records.FinalRefusal(plan.CheckMirrorsCanLeave(l, n, func(id cluster.NodeID) bool { return c.heard.silence(id) > c.downAfter(l) }))
+		}
 		if len(a.Request) == 0 {
 			return amended(l, a, c.host.Clock)
 		}
@@ -213,6 +217,7 @@ func (c *Control) progressAfter(ctx context.Context, name string, a *wire.Amendm
 // Progress describes a node that holds the given groups.
 func Progress(layout *cluster.Layout, n cluster.Node, held []cluster.GroupID) *recantpb.NodeProgress {
 	progress := &recantpb.NodeProgress{Node: n.Name, State: string(n.State), Dead: n.Dead}
+	held = slices.Concat(held, layout.MirroredOn(n.ID))
 	for _, g := range held {
 		progress.ShardsHeld += layout.ShardCount(g)
 	}

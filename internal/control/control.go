@@ -47,6 +47,8 @@ type Control struct {
 	CheckJoinToken func(ctx context.Context, id string) error
 	// BatchesWaited is for how long some batch has waited for its turn on this node. A simulation may replace it.
 	BatchesWaited func() time.Duration
+	// MirrorInStep says whether this node's mirror of a group could take another's place. Set it before the node runs.
+	MirrorInStep func(cluster.GroupID) bool
 
 	pulse *route.Method[*wire.Pulse, *wire.LayoutVersion]
 	amend *route.Method[*wire.Amendment, *wire.LayoutChanges]

@@ -26,8 +26,6 @@ const (
 	loadMemory = 10 * time.Minute
 	// A node that cannot reach the control group asks this many others for their layout.
 	consulted = 3
-	// A mirror that lags by less than mirrorLag can take another's place.
-	mirrorLag = 10 * time.Second
 	// spreadPatience is how long a caller waits for the last node to hear of a layout.
 	spreadPatience = 5 * time.Second
 )
@@ -131,7 +129,7 @@ func (c *Control) newPulse(layout *cluster.Layout, meters map[*replica.Replica]*
 	clear(meters)
 	for _, r := range c.host.Replicas() {
 		if layout.IsStandby(c.host.Self) {
-			if s := r.Store(); s.Whole() && s.Applied().Stamp.Add(mirrorLag) > c.host.Clock.Now() {
+			if c.MirrorInStep(r.ID()) {
 				pulse.Mirrored = append(pulse.Mirrored, uint32(r.ID()))
 			}
 			continue

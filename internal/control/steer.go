@@ -42,6 +42,12 @@ type heardPulse struct {
 	reached, filled time.Time
 }
 
+func (h *hearing) silence(id cluster.NodeID) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Since(h.pulses[id].at)
+}
+
 // takePulse ignores a node that can call but cannot be called, as behind a closed port. It is of no use to its groups.
 func (c *Control) takePulse(ctx context.Context, _ *replica.Replica, pulse *wire.Pulse) (*wire.LayoutVersion, error) {
 	h, id, layout := &c.heard, cluster.NodeID(pulse.Node), c.host.Layout()

@@ -55,16 +55,32 @@ func saveLayout(o Options, layout *cluster.Layout) error {
 	return durable.Replace(o.FS, o.FS.PathJoin(o.Dir, layoutFile), withChecksum(text))
 }
 
+// savedLayout is the one in the node's folder.
+type savedLayout struct {
+	// turn is the lock, which is held while the disk works.
+	turn   chan struct{}
+	layout *cluster.Layout
+}
+
+// saveView returns the node's layout, once a restart would find it.
+func (n *node) saveView() (*cluster.Layout, error) {
+	n.saved.turn <- struct{}{}
+	defer func() { <-n.saved.turn }()
+	if layout := n.view.Layout(); layout != n.saved.layout {
+		if err := saveLayout(n.Options, layout); err != nil {
+			n.Log.Warn("could not save the layout", "error", err)
+			return nil, err
+		}
+		n.saved.layout = layout
+	}
+	return n.saved.layout, nil
+}
+
 // keepLayout saves each newer layout, the last as ctx ends, and calls removed if one has no place for this node or its build.
-func (n *node) keepLayout(ctx context.Context, saved *cluster.Layout, removed func()) {
+func (n *node) keepLayout(ctx context.Context, removed func()) {
 	for running := true; ; {
 		layout, newer := n.view.Watch()
-		if layout != saved {
-			if err := saveLayout(n.Options, layout); err != nil {
-				n.Log.Warn("could not save the layout", "error", err)
-			}
-			saved = layout
-		}
+		_, _ = n.saveView() // it has been logged
 		if err := checkMember(layout, n.identity.Self); err != nil {
 			n.Log.Warn(err.Error())
 			removed()

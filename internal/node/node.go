@@ -54,6 +54,7 @@ type node struct {
 	control    *control.Control
 	keeper     *epoch.Keeper
 	standby    *standby.Standby
+	saved      savedLayout
 	wall       *skewedClock
 	host       *replica.Host
 	router     *route.Router
@@ -276,7 +277,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	if err := n.openDebts(); err != nil {
 		n.Log.Error("some operations may be missing from history, as this file cannot be read", "file", owedFile, "error", err)
 	}
-	n.control.CheckJoinToken = n.service.CheckJoinToken
+	n.control.CheckJoinToken, n.control.MirrorInStep, n.standby.SaveLayout = n.service.CheckJoinToken, n.standby.InStep, n.saveView
 	if n.BatchesWaited != nil {
 		n.control.BatchesWaited = n.BatchesWaited
 	}
@@ -298,8 +299,8 @@ func (n *node) run(ctx context.Context, ports listeners) error {
 	ctx, removed := context.WithCancel(ctx)
 	defer removed()
 	tasks, inner := errgroup.WithContext(inner)
-	first := n.view.Layout()
-	tasks.Go(func() error { n.keepLayout(inner, first, removed); return nil })
+	n.saved = savedLayout{make(chan struct{}, 1), n.view.Layout()}
+	tasks.Go(func() error { n.keepLayout(inner, removed); return nil })
 	tasks.Go(func() error { n.control.Run(inner); return nil })
 	tasks.Go(func() error { return n.host.Run(inner) })
 	tasks.Go(func() error { return n.keeper.Run(inner) })

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
@@ -13,9 +12,6 @@ import (
 
 // tapeDir lies in the log's folder, so it shares that volume, and is emptied with it.
 const tapeDir = logDir + "/standby"
-
-// The status gives advice once the standby lags by standbyLate.
-const standbyLate = 10 * time.Second
 
 func (n *node) openStandby() (err error) {
 	n.standby, err = standby.New(standby.Config{
@@ -29,25 +25,17 @@ func (n *node) openStandby() (err error) {
 	return err
 }
 
-// showStandby goes by the node of the standby that has the latest cut.
 func showStandby(status *recantpb.StatusResponse, layout *cluster.Layout, reports []*wire.NodeReport, now hlc.Timestamp) {
 	if len(layout.Standby()) == 0 {
 		return
 	}
-	var best *recantpb.StandbyStatus
+	var said []*recantpb.StandbyStatus
 	for _, report := range reports {
-		if s := report.GetStandby(); s != nil && (best == nil || s.Cut > best.Cut || s.Cut == best.Cut && s.Ready) {
-			best = s
+		if s := report.GetStandby(); s != nil {
+			said = append(said, s)
 		}
 	}
-	if best == nil {
-		best = &recantpb.StandbyStatus{Lacking: "none of its nodes takes part"}
-	} else if best.Cut != 0 {
-		best.LagS = max(0, now.Time().Sub(hlc.Timestamp(best.Cut).Time()).Seconds())
-	}
-	if status.Standby = best; !best.Ready {
-		status.Advice = append(status.Advice, fmt.Sprintf(`The standby could not take over now, as %s. It catches up by itself while its nodes run and can reach the others.`, best.Lacking))
-	} else if best.LagS > standbyLate.Seconds() {
-		status.Advice = append(status.Advice, fmt.Sprintf(`The standby lacks the last %.0f s. Check its nodes, the link to them, and that every shard has a leader.`, best.LagS))
+	if status.Standby = standby.Judge(said, now.Time()); status.Standby.Incomplete != "" {
+		status.Advice = append(status.Advice, fmt.Sprintf(`The standby is not whole: %s. It catches up by itself while its nodes run, have room and can reach the others.`, status.Standby.Incomplete))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +29,11 @@ func (s *Standby) applyAll(ctx context.Context, m replica.Mirrors) error {
 	defer appliers.match(ctx, nil, nil)
 	defer fail(nil)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, lookEvery) {
-		layout := s.Host.Layout()
+		layout, err := s.SaveLayout()
+		if err != nil {
+			wait.Sleep(ctx, retryAfter)
+			continue
+		}
 		lines := s.arrange(layout, layout.MirroredOn(s.Host.Self))
 		m.Prepare(ctx, layout)
 		prepared.Store(layout)
@@ -62,59 +68,43 @@ type applier struct {
 	mirrors replica.Mirrors
 	line    *line
 	// layout is the last that the mirrors have been prepared for.
-	layout *atomic.Pointer[cluster.Layout]
-	// failures picks the next source of a copy.
-	failures    int
+	layout      *atomic.Pointer[cluster.Layout]
 	stopHealing func()
 }
 
 func (a *applier) run(ctx context.Context) error {
+	defer a.line.away.Store(0)
 	defer a.endHealing()
 	for l := a.line; ctx.Err() == nil; wait.Sleep(ctx, pullEvery) {
+		now := a.situation(l)
+		next := now.decide()
+		if !next.away {
+			l.away.Store(0)
+		} else if now.own.away == 0 {
+			l.away.Store(1 + rand.Uint64N(math.MaxUint64))
+		}
 		r, layout := a.Host.Replica(l.group), a.layout.Load()
 		end, _ := l.end()
-		applied := a.applied(l.group)
-		switch {
-		case applied.Index == 0 && end.Index > 0 && !l.needsCopy.Load(): // its parent will make it, unless that is damaged
-			l.needsCopy.Store(a.parentIsLost(layout))
-		case applied.Index == 0 || l.needsCopy.Load() || r.Store().Damaged():
-			if !layout.Ended(l.group) {
-				a.fetchCopy(ctx, layout)
-			} else {
-				l.needsCopy.Store(true)
-			}
+		switch applied := a.applied(l.group); {
 		case applied.Index > end.Index: // a split has made it, after it was given up for a copy
 			l.fit(applied)
-		default:
+		case next.copy:
+			a.fetchCopy(ctx, layout, now.copySources())
+		case applied.Index > 0 && !r.Store().Damaged():
 			a.heal(ctx, r)
-			if err := applyUpTo(a.mirrors, r, l, a.limit(applied, end)); err != nil && !errors.Is(err, store.ErrDamaged) {
+			if err := applyUpTo(a.mirrors, r, l, next.applyUpTo); err != nil && !errors.Is(err, store.ErrDamaged) {
 				return err
 			}
 			l.trim(r.Store().Applied().Index, a.share()/4)
 			if err := a.divide(ctx, r, layout); err != nil {
 				return err
 			}
+			if r.Store().Whole() && !now.own.needsCopy && !r.Sealed() {
+				l.failures.Store(0)
+			}
 		}
 	}
 	return nil
-}
-
-func (a *applier) parentIsLost(layout *cluster.Layout) bool {
-	ancestors := layout.Ancestors(a.line.group)
-	if len(ancestors) == 0 { // the line comes of a later layout
-		return false
-	}
-	parent := a.Standby.line(ancestors[0])
-	return a.applied(a.line.group).Index == 0 && (parent == nil || parent.needsCopy.Load() || !dividesOnce(layout, parent.group))
-}
-
-// limit is the cut. But while the standby has none to go on from, as during a long copy, a line that is full has nothing to wait for.
-func (a *applier) limit(applied, end store.Position) hlc.Timestamp {
-	t := a.tallied.Load()
-	if t.Torn && a.overflows(a.line, applied, end) {
-		return max(t.Cut, applied.Stamp+(end.Stamp-applied.Stamp+1)/2)
-	}
-	return t.Cut
 }
 
 // applyUpTo applies the entries that lie wholly at or below a stamp.
@@ -139,54 +129,30 @@ func (a *applier) divide(ctx context.Context, r *replica.Replica, layout *cluste
 	a.endHealing()
 	err := a.mirrors.Divide(ctx, r, layout)
 	if err == nil && !a.Host.HasHeirs(layout, r.ID()) { // it has been logged
-		a.line.needsCopy.Store(a.failures > 2)
-		a.failures++
+		a.line.stranded.Store(a.line.failures.Add(1) > patience)
 		wait.Sleep(ctx, retryAfter)
 	}
 	return err
 }
 
-func (a *applier) fetchCopy(ctx context.Context, layout *cluster.Layout) {
-	g := a.line.group
-	sources := a.copySources(layout)
-	if len(sources) == 0 {
-		return
-	}
-	a.endHealing()
-	source := sources[a.failures%len(sources)]
-	err := a.mirrors.Copy(ctx, g, source)
-	if applied := a.applied(g); err == nil {
-		a.Host.Log.Info("fetched a copy", "shards", layout.Describe(g), "from", layout.Node(source).Name)
-		a.line.fit(applied)
-		a.failures = 0
-	} else if ctx.Err() == nil {
-		a.Host.Log.Warn("could not copy a group", "shards", layout.Describe(g), "from", layout.Node(source).Name, "error", err)
-		a.failures++
-		wait.Sleep(ctx, retryAfter/4)
-	}
+// source takes in turn some nearby mirrors, and then the group's replicas.
+func (a *applier) source(near []cluster.NodeID) cluster.NodeID {
+	all := append(near, a.Host.Layout().Established(a.line.group)...)
+	return all[int(a.line.failures.Load())%len(all)]
 }
 
-// copySources prefers the nearby mirrors that are ahead. It returns none while an earlier mirror is fetching a copy for all.
-func (a *applier) copySources(layout *cluster.Layout) (sources []cluster.NodeID) {
-	g, self, t := a.line.group, a.Host.Self, a.tallied.Load()
-	own, _ := a.line.end()
-	if r := a.Host.Replica(g); r != nil && r.Store().Damaged() {
-		own = r.Store().Applied()
+func (a *applier) fetchCopy(ctx context.Context, layout *cluster.Layout, near []cluster.NodeID) {
+	a.endHealing()
+	g, source := a.line.group, a.source(near)
+	err := a.mirrors.Copy(ctx, g, source)
+	if name := a.Host.Layout().Node(source).Name; err == nil {
+		a.Host.Log.Info("fetched a copy", "shards", layout.Describe(g), "from", name)
+		a.line.fit(a.applied(g))
+		a.line.failures.Store(0)
+	} else if ctx.Err() == nil {
+		a.Host.Log.Warn("could not copy a group", "shards", layout.Describe(g), "from", name, "attempts", a.line.failures.Add(1), "error", err)
+		wait.Sleep(ctx, retryAfter/4)
 	}
-	mirrors, awaited := layout.MirrorsOf(g), false
-	for i, id := range mirrors {
-		switch h := t.holding(id, g); {
-		case id == self || !a.Host.Peers.Running(id):
-		case h != nil && h.Applied > uint64(own.Stamp):
-			sources = append(sources, id)
-		case i < slices.Index(mirrors, self):
-			awaited = true
-		}
-	}
-	if awaited && len(sources) == 0 {
-		return nil
-	}
-	return append(sources, layout.Established(g)...)
 }
 
 func (a *applier) heal(ctx context.Context, r *replica.Replica) {
@@ -197,36 +163,18 @@ func (a *applier) heal(ctx context.Context, r *replica.Replica) {
 	var healing sync.WaitGroup
 	a.stopHealing = func() { cancel(); healing.Wait() }
 	healing.Go(func() {
-		for turn := 0; ctx.Err() == nil && !r.Store().Whole(); wait.Sleep(ctx, retryAfter/4) {
-			if sources := a.healSources(); len(sources) > 0 {
-				source := sources[turn%len(sources)]
-				if err := a.mirrors.Heal(ctx, r, source); err != nil && ctx.Err() == nil {
-					turn++
-					a.Host.Log.Warn("could not fetch history", "shards", r, "from", a.Host.Layout().Node(source).Name, "error", err)
-					wait.Sleep(ctx, retryAfter)
-				}
+		for ; ctx.Err() == nil && !r.Store().Whole(); wait.Sleep(ctx, retryAfter/4) {
+			near, waits := a.situation(a.line).healSources()
+			if waits {
+				continue
+			}
+			source := a.source(near)
+			if err := a.mirrors.Heal(ctx, r, source); err != nil && ctx.Err() == nil {
+				a.Host.Log.Warn("could not fetch history", "shards", r, "from", a.Host.Layout().Node(source).Name, "attempts", a.line.failures.Add(1), "error", err)
+				wait.Sleep(ctx, retryAfter)
 			}
 		}
 	})
-}
-
-// healSources is like copySources.
-func (a *applier) healSources() (sources []cluster.NodeID) {
-	g, layout, t := a.line.group, a.Host.Layout(), a.tallied.Load()
-	mirrors, awaited := layout.MirrorsOf(g), false
-	for i, id := range mirrors {
-		switch h := t.holding(id, g); {
-		case id == a.Host.Self || h == nil:
-		case h.Lacks == 0:
-			sources = append(sources, id)
-		case i < slices.Index(mirrors, a.Host.Self):
-			awaited = true
-		}
-	}
-	if awaited && len(sources) == 0 {
-		return nil
-	}
-	return append(sources, layout.Established(g)...)
 }
 
 func (a *applier) endHealing() {

@@ -15,7 +15,7 @@ import (
 )
 
 // Follow has a frozen node follow a recovery's plan, by calling follow. If the node is to serve from now on, it first brings
-// the mirrors to the plan's cut. The tape then goes, as it is of the last epoch. After a crash or an error it is called again.
+// the mirrors to the plan's cut. After a crash or an error it is called again.
 func (s *Standby) Follow(ctx context.Context, plan *recovery.Plan, follow func() error) error {
 	s.following.Store(true)
 	if stop := s.stopPulling.Load(); stop != nil {
@@ -35,13 +35,27 @@ func (s *Standby) Follow(ctx context.Context, plan *recovery.Plan, follow func()
 	if err := follow(); err != nil {
 		return err
 	}
+	// Any other plan that lists a standby keeps all that was committed. So the lines go on, and the tape may be their only durable copy.
+	if plan.Order.Shift != "" {
+		if err := s.beginAnew(plan.Layout); err != nil {
+			return err
+		}
+	}
+	s.following.Store(false)
+	return nil
+}
+
+// beginAnew is for regions that have changed places. The checkpoint gives the next tape something durable to go on from.
+func (s *Standby) beginAnew(layout *cluster.Layout) error {
+	if err := s.Host.Store.Checkpoint(); err != nil {
+		return err
+	}
 	if err := errors.Join(s.tape.erase(), s.far.forget()); err != nil {
 		return err
 	}
-	s.arrange(plan.Layout, nil)
+	s.arrange(layout, nil)
 	s.secured.Store(0)
-	s.tallied.Store(&tallied{Tally: recovery.Tally{Lacking: unheard}})
-	s.following.Store(false)
+	s.tallied.Store(unheard)
 	return nil
 }
 

@@ -22,8 +22,11 @@ const entryOverheadBytes = 160
 // All are committed, and on the tape.
 type line struct {
 	group cluster.GroupID
-	// needsCopy says that no source's log goes on from it.
-	needsCopy atomic.Bool
+	// stranded says that no source's log goes on from it. It ends when the line grows.
+	stranded atomic.Bool
+	// These are as in mirror, and only the applier's work changes them.
+	away     atomic.Uint64
+	failures atomic.Uint32
 	// writing is held from choosing what goes to the tape until the line has it, and while the line is fitted to a copy.
 	writing chan struct{}
 
@@ -98,7 +101,15 @@ func fragmentsOf(e *wire.LogEntry) func(func(hlc.Timestamp, []byte) bool) {
 	return store.Fragments(e.Data)
 }
 
+// strand takes the end that no source goes on from. It reports whether that is news.
+func (l *line) strand(end store.Position) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.last() == end && !l.stranded.Swap(true)
+}
+
 func (l *line) wake() {
+	l.stranded.Store(false)
 	close(l.grown)
 	l.grown = make(chan struct{})
 }
@@ -129,11 +140,15 @@ func (l *line) after(term, index uint64) ([]entry, bool) {
 	return slices.Clip(l.entries[n:]), l.base.Index > 0 && (index > at.Index || index == at.Index && term == at.Term)
 }
 
-// pendingBytes returns the size of the entries after one.
-func (l *line) pendingBytes(index uint64) int {
+// pending returns the first stamp, or hlc.Max, and the size of the entries after one.
+func (l *line) pending(index uint64) (due hlc.Timestamp, bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.bytesUpTo(len(l.entries)) - l.bytesUpTo(l.countUpTo(index))
+	n := l.countUpTo(index)
+	if n == len(l.entries) {
+		return hlc.Max, 0
+	}
+	return l.entries[n].stamp, l.bytesUpTo(len(l.entries)) - l.bytesUpTo(n)
 }
 
 // fit has the line go on from a copy.
@@ -146,7 +161,6 @@ func (l *line) fit(copied store.Position) {
 	if l.base, l.entries = copied, nil; ok {
 		l.entries = rest
 	}
-	l.needsCopy.Store(false)
 	l.wake()
 }
 

@@ -60,7 +60,8 @@ func TestALineGoesOnOnlyFromItsOwnEntries(t *testing.T) {
 	}
 	l := newLine(0, start, taped)
 	l.trim(12, 0)
-	if rest, ok := l.after(2, 12); !ok || len(rest) != 2 || l.pendingBytes(12) != 2*(entryOverheadBytes+len(taped[0].Data)) {
+	due, bytes := l.pending(12)
+	if rest, ok := l.after(2, 12); !ok || len(rest) != 2 || due != cut+3 || bytes != 2*(entryOverheadBytes+len(taped[0].Data)) {
 		t.Errorf("after a trim it has %v, %v", rest, ok)
 	}
 	for _, at := range [][2]uint64{{2, 11}, {3, 13}} {

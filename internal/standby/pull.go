@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
@@ -22,10 +24,6 @@ const (
 	pullEvery = 25 * time.Millisecond
 	// A source has answerWithin for each request, and one that has failed is left alone for shunFor.
 	answerWithin, shunFor = 10 * time.Second, 2 * time.Second
-	// maxAhead bounds how far a line may run ahead of the cut, however little it holds.
-	maxAhead = 30 * time.Second
-	// A mirror that lags by less than fresh passes its entries on, so that they cross between the regions once.
-	fresh = 1500 * time.Millisecond
 )
 
 var errGone = errors.New("the source's log does not go on from this mirror's")
@@ -51,7 +49,11 @@ func (s *Standby) pullAll(ctx context.Context) error {
 	}
 	tallying.Go(func() { s.keepTally(ctx) })
 	for ctx.Err() == nil && s.Fenced() == nil {
-		layout := s.Host.Layout()
+		layout, err := s.SaveLayout()
+		if err != nil {
+			wait.Sleep(ctx, retryAfter)
+			continue
+		}
 		if layout.Epoch != epoch || !layout.IsStandby(s.Host.Self) {
 			break
 		}
@@ -76,31 +78,35 @@ type puller struct {
 	leader cluster.NodeID
 	// farUntil is when it may ask a nearby mirror again.
 	farUntil time.Time
+	// refusedAt is when a source first said that its log is gone, if none has given entries since.
+	refusedAt time.Time
 }
 
+// run goes on while the line is stranded, as a source that was down or behind may yet have its entries.
 func (p *puller) run(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, pullEvery) {
 		end, _ := p.line.end()
-		if _, sealed := p.line.seal(p.Host.Replica(p.line.group)); sealed || end.Index == 0 || p.line.needsCopy.Load() {
+		if _, sealed := p.line.seal(p.Host.Replica(p.line.group)); sealed || end.Index == 0 {
 			continue
 		}
 		if near := p.feeder(); near == 0 {
 			p.pullFromAfar(ctx)
-		} else if p.pull(ctx, near, near) != nil {
+		} else if p.pull(ctx, near, func() bool { return p.feeder() == near }) != nil {
 			p.farUntil = time.Now().Add(shunFor)
 		}
 	}
 }
 
-// pullFromAfar tries each of the group's replicas. A copy is the last resort, as it takes the mirror past the cut.
+// pullFromAfar tries each of the group's replicas, and then any nearby mirror. A copy is the last resort, as it takes the mirror past the cut.
 func (p *puller) pullFromAfar(ctx context.Context) {
 	layout, g, gone := p.Host.Layout(), p.line.group, 0
+	from, _ := p.line.end()
 	holders := layout.Established(g)
 	if slices.Contains(layout.Holders(g), p.leader) {
 		holders = append([]cluster.NodeID{p.leader}, cluster.Without(holders, p.leader)...)
 	}
 	for _, source := range holders {
-		switch err := p.pull(ctx, source, 0); {
+		switch err := p.pull(ctx, source, func() bool { return p.feeder() == 0 }); {
 		case err == nil || ctx.Err() != nil:
 			return
 		case errors.Is(err, errGone):
@@ -109,34 +115,39 @@ func (p *puller) pullFromAfar(ctx context.Context) {
 			p.Host.Log.Debug("could not pull a group's log", "shards", layout.Describe(g), "from", layout.Node(source).Name, "error", err)
 		}
 	}
-	if gone > len(holders)/2 {
+	near, silent := p.situation(p.line).lastFeeders(), len(holders)-gone
+	if gone > 0 { // the tally may be old, and does not tell of the logs that a switch has left
+		near = slices.DeleteFunc(cluster.Without(layout.MirrorsOf(g), p.Host.Self), func(id cluster.NodeID) bool { return layout.Node(id).Dead })
+		p.refusedAt = cmp.Or(p.refusedAt, time.Now())
+	}
+	for _, source := range near {
+		var last store.Position
+		err := p.pull(ctx, source, func() bool { before := last; last, _ = p.line.end(); return last != before })
+		if end, _ := p.line.end(); end != from {
+			return
+		} else if err != nil && !errors.Is(err, errGone) {
+			silent++
+		}
+	}
+	// One that is silent may have the log, but may also never answer.
+	if gone > 0 && ctx.Err() == nil && (silent == 0 || time.Since(p.refusedAt) > answerWithin) && p.line.strand(from) {
 		p.Host.Log.Warn("the other region no longer has the log that this mirror lacks, so it needs a copy", "shards", layout.Describe(g))
-		p.line.needsCopy.Store(true)
 	}
 	wait.Sleep(ctx, 4*pullEvery)
+	for began := time.Now(); p.line.stranded.Load() && time.Since(began) < retryAfter && wait.Sleep(ctx, pullEvery); {
+		continue
+	}
 }
 
-// feeder returns the nearby mirror to pull from, or zero: the first that is fresh, or any that is well ahead.
 func (p *puller) feeder() cluster.NodeID {
 	if time.Now().Before(p.farUntil) {
 		return 0
 	}
-	own, _ := p.line.end()
-	t, mirrors := p.tallied.Load(), p.Host.Layout().MirrorsOf(p.line.group)
-	for i, id := range mirrors {
-		h := t.holding(id, p.line.group)
-		if h.GetReceived() == 0 || id == p.Host.Self || h.KeptAfter > uint64(own.Stamp) || p.Host.Peers.Silent(id) {
-			continue
-		}
-		if h.Received > uint64(own.Stamp.Add(fresh)) || i < slices.Index(mirrors, p.Host.Self) && h.Received > uint64(p.Host.Clock.Now().Add(-fresh)) {
-			return id
-		}
-	}
-	return 0
+	return p.situation(p.line).feeder(p.FarTime())
 }
 
-// pull returns nil once there is a better source than the one with which it began, or no more to pull.
-func (p *puller) pull(ctx context.Context, source, feeder cluster.NodeID) error {
+// pull returns nil once the source is no longer the best, or there is no more to pull.
+func (p *puller) pull(ctx context.Context, source cluster.NodeID, isBest func() bool) error {
 	l := p.line
 	end, _ := l.end()
 	req := &wire.PullRequest{Group: uint32(l.group), Term: end.Term, Index: end.Index}
@@ -151,9 +162,12 @@ func (p *puller) pull(ctx context.Context, source, feeder cluster.NodeID) error 
 		if err != nil {
 			return err
 		}
-		for ; p.feeder() == feeder; req = new(wire.PullRequest) {
+		for ; isBest(); req = new(wire.PullRequest) {
 			began, patience := time.Now(), time.AfterFunc(answerWithin, cancel)
-			req.Full, req.Cut = p.full(end), p.secured.Load()
+			req.Full, req.Cut = !p.situation(l).decide().pull, p.secured.Load()
+			if layout := p.Host.Layout(); layout.Has(format.Scouts) {
+				req.WantedFrom = p.tallied.Load().wantedFrom(layout, l.group)
+			}
 			_ = stream.Send(req) // Recv gives the reason
 			reply, err := stream.Recv()
 			if patience.Stop(); err != nil {
@@ -169,12 +183,11 @@ func (p *puller) pull(ctx context.Context, source, feeder cluster.NodeID) error 
 			if end, err = p.take(end, reply); err != nil {
 				return err
 			}
-			if feeder == 0 {
+			if !p.Host.Layout().IsStandby(source) {
 				p.leader = source
 			}
 			if _, sealed := l.seal(nil); sealed || reply.Leader != 0 {
 				p.leader = cluster.NodeID(reply.Leader)
-				_ = stream.Send(&wire.PullRequest{Full: true}) // a parent is kept until its source hears that
 				return stream.CloseSend()
 			}
 			if len(reply.Batch) < batchBytes/8 {
@@ -183,26 +196,6 @@ func (p *puller) pull(ctx context.Context, source, feeder cluster.NodeID) error 
 		}
 		return nil
 	})
-}
-
-// full reports whether a line must wait for the cut. The one that holds the cut back never does.
-func (p *puller) full(end store.Position) bool {
-	if _, diskFull := p.Host.DiskSpace(); diskFull {
-		return true
-	}
-	applied := p.applied(p.line.group)
-	return p.overflows(p.line, applied, end) && (end.Stamp > p.tallied.Load().Reached || applied.Stamp.Add(fresh) < p.tallied.Load().Cut)
-}
-
-func (s *Standby) overflows(l *line, applied, end store.Position) bool {
-	return l.pendingBytes(applied.Index) > s.share() || applied.Index > 0 && end.Stamp > applied.Stamp.Add(maxAhead)
-}
-
-// share returns each line's part of the memory.
-func (s *Standby) share() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.PendingBytes / max(1, len(s.lines))
 }
 
 // take logs a reply's entries, and returns the line's new end.
@@ -227,6 +220,7 @@ func (p *puller) take(end store.Position, reply *wire.Pulled) (store.Position, e
 		return end, err
 	}
 	l.append(entries)
+	p.refusedAt = time.Time{}
 	end, _ = l.end()
 	return end, nil
 }

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -88,7 +89,8 @@ func (s *Standby) open(first *wire.PullRequest) (_ answerer, end func()) {
 	case r != nil && differs(r, first):
 		return refuse(errGone)
 	case l != nil:
-		return (&relay{s, l, first.Term, first.Index}).answer, func() {}
+		rl := &relay{Standby: s, line: l, term: first.Term, index: first.Index}
+		return rl.answer, rl.closeTap
 	case r == nil && layout.Ended(g):
 		return refuse(errGone)
 	case r == nil || layout.IsStandby(s.Host.Self) || r.Store().Applied().Index < first.Index || r.Store().Disowned() != nil:
@@ -118,7 +120,7 @@ type feed struct {
 func (f *feed) answer(ctx context.Context, req *wire.PullRequest) (*wire.Pulled, error) {
 	f.source.hear(hlc.Timestamp(req.Cut))
 	now := uint64(f.Host.Clock.Now())
-	if f.tap.Stored(); req.Full {
+	if f.tap.Keep(req.WantedFrom); req.Full {
 		wait.Sleep(ctx, lookEvery)
 		return &wire.Pulled{Now: now}, nil
 	}
@@ -162,7 +164,7 @@ func (f *feed) awaitEntries(ctx context.Context) {
 		if r.Store().Applied().Stamp < cut {
 			_ = r.Barrier(ctx, cut) // after a failure, the next leader is asked
 		}
-		if f.tap.Stored() {
+		if f.tap.HasMore() {
 			return
 		}
 		select {
@@ -178,6 +180,31 @@ type relay struct {
 	*Standby
 	line        *line
 	term, index uint64
+	// tap is nil until the caller wants what came before the line.
+	tap *replica.Tap
+}
+
+// fromOldLog serves a follower that lagged at a switch. The new region's logs begin after its entries, and so does the line.
+func (r *relay) fromOldLog(ctx context.Context) (*wire.Pulled, error) {
+	own := r.Host.Replica(r.line.group)
+	if own == nil {
+		return nil, errGone
+	} else if r.tap == nil {
+		r.tap = replica.NewTap(own, r.term, r.index)
+	}
+	entries, _, err := r.tap.Next(ctx)
+	if err != nil || len(entries) == 0 {
+		return nil, cmp.Or(ctx.Err(), errGone)
+	}
+	r.term, r.index = entries[len(entries)-1].Term, entries[len(entries)-1].Index
+	return r.codec.encode(entries, false), nil
+}
+
+func (r *relay) closeTap() {
+	if r.tap != nil {
+		r.tap.Close()
+		r.tap = nil
+	}
 }
 
 func (r *relay) answer(ctx context.Context, req *wire.PullRequest) (*wire.Pulled, error) {
@@ -193,9 +220,12 @@ func (r *relay) answer(ctx context.Context, req *wire.PullRequest) (*wire.Pulled
 		}
 	}
 	held, ok := r.line.after(r.term, r.index)
-	if !ok || r.Standby.line(r.line.group) != r.line {
+	if r.Standby.line(r.line.group) != r.line {
 		return nil, errGone
+	} else if !ok {
+		return r.fromOldLog(ctx)
 	}
+	r.closeTap()
 	var entries []*wire.LogEntry
 	for _, e := range held {
 		if entries, r.term, r.index = append(entries, e.LogEntry), e.Term, e.Index; e.bytes-held[0].bytes > batchBytes {

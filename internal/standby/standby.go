@@ -2,7 +2,8 @@
 //
 // The standby's nodes are members that hold no seat (cluster/standby.go). Each mirror pulls its group's committed entries
 // (pull.go) from the group's leader or from a nearer mirror (serve.go), and logs them at once (tape.go). It applies them (apply.go)
-// only up to a cut that most mirrors of every group have logged, which the nodes work out together (tally.go).
+// only up to a cut that most mirrors of every group have logged, which the nodes work out together (tally.go, count.go).
+// When to pull, wait, copy and apply is one function of a plain state (decide.go).
 // A takeover or a switch is a recovery, before which the mirrors are brought to its cut (follow.go).
 //
 // It is safe because a mirror takes only committed entries, in order, and says nothing that Raft counts. base/recovery/cut.go
@@ -22,7 +23,6 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -46,6 +46,8 @@ type Config struct {
 	// Fenced returns an error if the node must take no part. Meet tells a node of this one's epoch, in the background.
 	Fenced func() error
 	Meet   func(cluster.NodeID)
+	// SaveLayout returns the node's layout once that is durable. Lines follow no other, as a restart must find all that they have told.
+	SaveLayout func() (*cluster.Layout, error)
 }
 
 // Standby is one node's part, in either region.
@@ -81,7 +83,7 @@ func New(c Config) (*Standby, error) {
 	if err := s.far.load(); err != nil {
 		c.Host.Log.Warn("could not read how far the regions' times are apart, which the next answer will tell", "error", err)
 	}
-	s.tallied.Store(&tallied{Tally: recovery.Tally{Lacking: unheard}})
+	s.tallied.Store(unheard)
 	s.source.heard.Store(&heard{since: time.Now(), replaced: make(chan struct{})})
 	s.has = route.Register(c.Router, "standby.Has", route.Leader, s.source.awaitCut)
 	wire.RegisterStandbyServer(c.Host.Peers.Services(), server{standby: s})
@@ -141,7 +143,7 @@ func (s *Standby) arrange(layout *cluster.Layout, groups []cluster.GroupID) []*l
 		}
 		parent := want(ancestors[nearest], s.applied(ancestors[nearest]))
 		seal, sealed := parent.seal(s.Host.Replica(parent.group))
-		if parent.needsCopy.Load() || !dividesOnce(layout, parent.group) {
+		if s.isLost(parent) || !dividesOnce(layout, parent.group) {
 			want(g, store.Position{})
 		} else if sealed {
 			want(g, seal)
@@ -178,36 +180,8 @@ func (s *Standby) allLines() (lines []*line) {
 	return lines
 }
 
-// Holdings describes this node's mirrors, for a plan.
-func (s *Standby) Holdings() []recovery.Holding { return s.holdings(true) }
-
 // FarTime returns the serving region's time, as far as a node of the standby knows it.
 func (s *Standby) FarTime() hlc.Timestamp { return s.far.now() }
-
-func (s *Standby) holdings(withEnds bool) (holdings []recovery.Holding) {
-	for _, l := range s.allLines() {
-		applied, locks := s.applied(l.group), (*store.LocksAhead)(nil)
-		if r := s.Host.Replica(l.group); withEnds && r != nil {
-			locks, applied = store.NewLocksAhead(r.Store())
-		} else if withEnds {
-			locks, _ = store.NewLocksAhead(nil)
-		}
-		h := l.holding(applied, locks)
-		h.Node, h.Lacks = s.Host.Self, s.lacks(l.group)
-		holdings = append(holdings, h)
-	}
-	return holdings
-}
-
-// lacks goes by the parent for a group that has yet to be made.
-func (s *Standby) lacks(g cluster.GroupID) hlc.Timestamp {
-	for _, g := range append([]cluster.GroupID{g}, s.Host.Layout().Ancestors(g)...) {
-		if r := s.Host.Replica(g); r != nil && r.Store().Applied().Index > 0 {
-			return r.Store().LacksUpTo()
-		}
-	}
-	return hlc.Max
-}
 
 // crew runs one goroutine for each line.
 type crew map[*line]func()

@@ -1,7 +1,9 @@
 package standby
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
@@ -22,8 +25,6 @@ const (
 	confirmWithin, silentFor = 2 * time.Second, time.Second
 	// knockEvery is the pause between a node's calls on the standby's nodes.
 	knockEvery = 500 * time.Millisecond
-
-	unheard = "its nodes have yet to hear from each other"
 )
 
 // source is what a node of the serving region knows of the standby, from those who pull.
@@ -91,7 +92,55 @@ func (s *Standby) Status() *recantpb.StandbyStatus {
 		return nil
 	}
 	t := s.tallied.Load()
-	return &recantpb.StandbyStatus{Ready: t.Lacking == "", Lacking: t.Lacking, Cut: s.secured.Load()}
+	status := &recantpb.StandbyStatus{Ready: t.lacking == "", Lacking: t.lacking, Cut: s.secured.Load()}
+	if status.Ready { // of a new standby, only one mirror of each group may have any
+		status.Cut = uint64(cmp.Or(min(t.cut, t.last), t.last))
+	}
+	if layout.Has(format.Scouts) {
+		status.Incomplete, status.HeldBy = t.straggler, t.heldBy
+	}
+	return status
+}
+
+// Judge returns the standby's status, from what its nodes have said. The command line, the console and the advice go by that alone.
+// The node with the latest cut counts, of those that could take over if any could.
+func Judge(said []*recantpb.StandbyStatus, now time.Time) *recantpb.StandbyStatus {
+	best := &recantpb.StandbyStatus{Lacking: "none of its nodes takes part"}
+	if len(said) > 0 {
+		best = slices.MinFunc(said, func(a, b *recantpb.StandbyStatus) int {
+			return cmp.Or(trueFirst(a.Ready, b.Ready), cmp.Compare(b.Cut, a.Cut))
+		})
+	}
+	if best.Cut != 0 {
+		best.LagS = max(0, now.Sub(hlc.Timestamp(best.Cut).Time()).Seconds())
+	}
+	switch {
+	case !best.Ready:
+		best.Incomplete = "it could not take over, as " + best.Lacking
+	case best.LagS <= Late.Seconds():
+		best.HeldBy = ""
+	default:
+		best.Incomplete = fmt.Sprintf("it lacks the last %.0f s, as %s", best.LagS, cmp.Or(best.HeldBy, "it is held up"))
+	}
+	return best
+}
+
+// servingTime is that of the region whose clocks have stamped the cut.
+func (s *Standby) servingTime() time.Time {
+	if far := s.FarTime(); far != 0 && s.Host.Layout().IsStandby(s.Host.Self) {
+		return far.Time()
+	}
+	return s.Host.Clock.Agreed()
+}
+
+// InStep reports whether this node's mirror of a group could take another's place: it is whole and keeps the cut, and that can move.
+func (s *Standby) InStep(g cluster.GroupID) bool {
+	l := s.line(g)
+	if l == nil || s.applied(g).Index == 0 {
+		return false
+	}
+	m, t := s.mirrorOf(l), s.tallied.Load()
+	return !t.torn && m.Lacks == 0 && !m.needsCopy && m.Applied <= t.cut && t.cut <= min(t.last, m.Received.Add(Late))
 }
 
 // Register adds the metrics.
@@ -112,7 +161,7 @@ func (s *Standby) lag() time.Duration {
 	if !s.involved() {
 		return 0
 	}
-	return max(0, min(time.Since(h.since), s.Host.Clock.Agreed().Sub(max(cut, h.cut).Time())))
+	return max(0, min(time.Since(h.since), s.servingTime().Sub(max(cut, h.cut).Time())))
 }
 
 // involved reports whether this node should be hearing of the cut.

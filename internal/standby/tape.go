@@ -70,7 +70,7 @@ func (t *tape) close() (err error) {
 	return err
 }
 
-// erase is for the end of an epoch, after which another entry may have any index that is on the tape.
+// erase is for a takeover or a switch, after which another entry may have any index that is on the tape.
 func (t *tape) erase() error {
 	t.mu.Lock()
 	t.unclaimed = nil

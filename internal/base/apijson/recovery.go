@@ -64,9 +64,11 @@ func recoveredForm(r *recantpb.RecoverResponse) any {
 
 func standbyStatusForm(s *recantpb.StandbyStatus) any {
 	return struct {
-		Ready   bool    `json:"ready"`
-		Lacking string  `json:"lacking,omitzero"`
-		Cut     version `json:"cut,omitzero"`
-		LagS    float64 `json:"lag_s"`
-	}{s.Ready, s.Lacking, version(s.Cut), s.LagS}
+		Ready      bool    `json:"ready"`
+		Lacking    string  `json:"lacking,omitzero"`
+		Cut        version `json:"cut,omitzero"`
+		LagS       float64 `json:"lag_s"`
+		Incomplete string  `json:"incomplete,omitzero"`
+		HeldBy     string  `json:"held_by,omitzero"`
+	}{s.Ready, s.Lacking, version(s.Cut), s.LagS, s.Incomplete, s.HeldBy}
 }

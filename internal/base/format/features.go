@@ -84,6 +84,8 @@ const (
 
 	// Standby has members in another region, which mirror the groups and can take over.
 	Standby Feature = 5
+	// Scouts has mirrors tell each other what they need, so that some keep the old cut through copies, and the log is kept for the slowest.
+	Scouts Feature = 6
 
 	// The layout and settings.
 

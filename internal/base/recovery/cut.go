@@ -61,76 +61,126 @@ func (h Holding) endAt(cut hlc.Timestamp) (end End) {
 	return end
 }
 
-// Tally is what follows from a standby's holdings.
-type Tally struct {
-	// Every group has been logged up to Reached, and Cut is the last up to there.
-	Reached, Cut hlc.Timestamp
-	// Lacking says why the standby could not go on from that cut with all its history. It is empty if it could.
-	Lacking string
-	// Torn says that there is no cut to wait for, going by the groups of which most mirrors have been heard: one has yet to get its
-	// first copy, or has been copied past what another has logged.
-	Torn bool
+// Span is the cuts to which one node can bring one range.
+type Span struct {
+	Node     cluster.NodeID
+	From, To hlc.Timestamp
+	Whole    bool
+	// Own and Parent say which of the holdings it is made of, or are -1. A parent counts until a copy has replaced what it would give.
+	Own, Parent int
 }
 
-// Count goes by what so many of each group's mirrors have logged.
-func Count(layout *cluster.Layout, holdings []Holding, mirrors int) Tally {
-	t, lines := Tally{Reached: hlc.Max}, linesOf(layout, holdings)
-	for _, line := range lines {
-		byNode := map[cluster.NodeID]hlc.Timestamp{}
-		for _, h := range line {
-			byNode[h.Node] = max(byNode[h.Node], h.Received)
-		}
-		received := make([]hlc.Timestamp, mirrors) // a mirror that has said nothing has nothing
-		for _, stamp := range byNode {
-			received = append(received, stamp)
-		}
-		slices.Sort(received)
-		t.Reached = min(t.Reached, received[len(received)-mirrors])
+// Keeps reports whether the node could go on from a cut, with all the history.
+func (s Span) Keeps(cut hlc.Timestamp) bool {
+	return s.Whole && cut > 0 && s.From <= cut && cut <= s.To
+}
+
+// Stock is a standby's holdings, sorted for finding its cuts.
+type Stock struct {
+	// Spans has each range's, in the order of their nodes.
+	Spans     [][]Span
+	layout    *cluster.Layout
+	straddled [][2]hlc.Timestamp
+}
+
+// TakeStock sorts some holdings.
+func TakeStock(layout *cluster.Layout, holdings []Holding) Stock {
+	s, byGroup := Stock{layout: layout}, map[cluster.GroupID][]int{}
+	for i, h := range holdings {
+		s.straddled, byGroup[h.Group] = append(s.straddled, h.Straddled...), append(byGroup[h.Group], i)
 	}
-	t.Cut = CutAtOrBelow(t.Reached)
-	for lowered := true; lowered; {
-		lowered = false
-		for _, h := range holdings {
-			for _, span := range h.Straddled {
-				if span[0] <= t.Cut && t.Cut <= span[1] && t.Cut > 0 {
-					t.Cut, lowered = CutAtOrBelow(span[0]-1), true
+	for _, r := range layout.Ranges {
+		var spans []Span
+		for _, i := range byGroup[r.Group] {
+			h := holdings[i]
+			spans = append(spans, Span{Node: h.Node, From: h.Applied, To: h.Received, Whole: h.Lacks == 0 && h.Received > 0, Own: i, Parent: -1})
+		}
+		for _, g := range layout.Ancestors(r.Group) {
+			for _, i := range byGroup[g] {
+				h := holdings[i]
+				at := slices.IndexFunc(spans, func(s Span) bool { return s.Node == h.Node })
+				if at < 0 {
+					at, spans = len(spans), append(spans, Span{Node: h.Node, Own: -1, Parent: -1})
+				}
+				if s := &spans[at]; s.Parent < 0 && s.From <= h.Received && h.Received > 0 {
+					s.From, s.To, s.Whole, s.Parent = h.Applied, max(s.To, h.Received), h.Lacks == 0, i
 				}
 			}
 		}
+		slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Node, b.Node) })
+		s.Spans = append(s.Spans, spans)
 	}
-	for i, line := range lines {
-		if len(layout.Mirrors[layout.Ranges[i].Group]) < layout.Replicas() {
-			t.Lacking = "it has fewer nodes than a shard has replicas"
-		}
-		t.Lacking = cmp.Or(t.Lacking, lackingIn(layout.Ranges[i], line, t.Cut))
+	return s
+}
+
+// CutUpTo returns the last cut at or below a stamp that falls among no fragment's changes.
+func (s Stock) CutUpTo(t hlc.Timestamp) hlc.Timestamp {
+	t = CutAtOrBelow(t)
+	if span, within := s.straddling(t); within && t > 0 {
+		return s.CutUpTo(span[0] - 1)
 	}
-	t.Torn = torn(layout, lines)
 	return t
 }
 
-func torn(layout *cluster.Layout, lines [][]Holding) bool {
-	lowest, highest := hlc.Timestamp(0), hlc.Max
-	for i, line := range lines {
-		if len(nodesOf(line)) <= len(layout.Mirrors[layout.Ranges[i].Group])/2 {
-			continue
-		}
-		lowest = max(lowest, slices.MinFunc(line, func(a, b Holding) int { return cmp.Compare(a.Applied, b.Applied) }).Applied)
-		highest = min(highest, slices.MaxFunc(line, func(a, b Holding) int { return cmp.Compare(a.Received, b.Received) }).Received)
+// CutAfter returns the first such cut above a stamp.
+func (s Stock) CutAfter(t hlc.Timestamp) hlc.Timestamp {
+	t = CutAtOrBelow(t) + CutEvery
+	if span, within := s.straddling(t); within {
+		return s.CutAfter(span[1])
 	}
-	return highest == 0 || lowest > highest
+	return t
 }
 
-func lackingIn(shards cluster.Range, line []Holding, cut hlc.Timestamp) string {
-	covering := filter(line, func(h Holding) bool { return h.covers(cut) })
-	switch {
-	case !slices.ContainsFunc(line, func(h Holding) bool { return h.Received > 0 }):
-		return fmt.Sprintf("it has no copy of %s", shards)
-	case len(covering) == 0 || cut == 0:
-		return "its groups have yet to reach one moment, as after a copy or while most mirrors of some are down"
-	case !slices.ContainsFunc(covering, func(h Holding) bool { return h.Lacks == 0 }):
-		return fmt.Sprintf("it has yet to fetch the history of %s", shards)
+func (s Stock) straddling(t hlc.Timestamp) (span [2]hlc.Timestamp, found bool) {
+	for _, span := range s.straddled {
+		if span[0] <= t && t <= span[1] {
+			return span, true
+		}
 	}
-	return ""
+	return span, false
+}
+
+// LastCut returns the last that some span of every range keeps, of the spans that count. It is zero if there is none.
+func (s Stock) LastCut(counts func(Span) bool) hlc.Timestamp {
+	for cut := hlc.Max; ; {
+		reached := cut
+		for _, spans := range s.Spans {
+			var best hlc.Timestamp
+			for _, span := range spans {
+				if span.Whole && span.From <= cut && counts(span) {
+					best = max(best, span.To)
+				}
+			}
+			reached = min(reached, best)
+		}
+		if reached = s.CutUpTo(reached); reached == cut {
+			return cut
+		}
+		cut = reached
+	}
+}
+
+// Takeover returns the cut from which so many nodes could take over, or else why they could not. The status and the plan both go by it.
+func (s Stock) Takeover(nodes int) (cut hlc.Timestamp, lacking string) {
+	l := s.layout
+	cut = s.LastCut(func(Span) bool { return true })
+	if slices.ContainsFunc(l.Ranges, func(r cluster.Range) bool { return len(l.Mirrors[r.Group]) < l.Replicas() }) {
+		return cut, "it has fewer nodes than a shard has replicas"
+	}
+	if needed := l.Replicas()/2 + 1; nodes < needed {
+		return cut, fmt.Sprintf("that takes %d nodes, and it hears only %d", needed, nodes)
+	}
+	for i, spans := range s.Spans {
+		if !slices.ContainsFunc(spans, func(s Span) bool { return s.To > 0 }) {
+			return 0, fmt.Sprintf("it has no copy of %s", l.Ranges[i])
+		} else if !slices.ContainsFunc(spans, func(s Span) bool { return s.Whole }) {
+			return 0, fmt.Sprintf("it has yet to fetch the history of %s", l.Ranges[i])
+		}
+	}
+	if cut == 0 {
+		return 0, "its groups have yet to reach one moment"
+	}
+	return cut, ""
 }
 
 // linesOf returns, for each range, the holdings of its group and of that one's ancestors.

@@ -42,7 +42,7 @@ func held(node cluster.NodeID, g cluster.GroupID, applied, received float64) Hol
 	}
 }
 
-func TestTheCutIsWhatMostMirrorsOfEveryGroupHaveLogged(t *testing.T) {
+func TestTheLastCutIsOneThatAWholeMirrorOfEveryGroupKeeps(t *testing.T) {
 	straddling := held(4, 0, 3, 9)
 	straddling.Straddled = [][2]hlc.Timestamp{{tenths(5) - 1, tenths(5)}, {tenths(6), tenths(6) + 5}}
 	healing := func(h Holding) Holding { h.Lacks = 1; return h }
@@ -50,19 +50,20 @@ func TestTheCutIsWhatMostMirrorsOfEveryGroupHaveLogged(t *testing.T) {
 		holdings []Holding
 		cut      float64
 		lacking  string
-		torn     bool
 	}{
-		"the slowest group's majority":  {[]Holding{held(4, 0, 3, 9), held(5, 0, 3, 8), held(4, 1, 3, 9), held(5, 1, 3, 6.5), held(6, 1, 3, 4)}, 6, "", false},
-		"below every straddled stamp":   {[]Holding{straddling, held(5, 0, 3, 8), held(4, 1, 3, 9), held(5, 1, 3, 6.5)}, 4, "", false},
-		"one mirror has been copied":    {[]Holding{held(4, 0, 20, 20), held(5, 0, 3, 8), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 8, "", false},
-		"most have been copied":         {[]Holding{held(4, 0, 20, 20), held(5, 0, 20, 20), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 9, "one moment", true},
-		"most are down, and hold a cut": {[]Holding{held(4, 0, 20, 20), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 0, "one moment", false},
-		"a first copy is awaited":       {[]Holding{held(4, 0, 0, 0), held(5, 0, 0, 0), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 0, "no copy of shards 0-3", true},
-		"history is missing":            {[]Holding{healing(held(4, 0, 3, 9)), healing(held(5, 0, 3, 9)), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 9, "history of shards 0-3", false},
+		"the slowest group's best":    {[]Holding{held(4, 0, 3, 9), held(5, 0, 3, 8), held(5, 1, 3, 6.5), held(6, 1, 3, 4)}, 6, ""},
+		"below every straddled stamp": {[]Holding{straddling, held(5, 0, 3, 8), held(5, 1, 3, 6.5)}, 4, ""},
+		"one group has been copied":   {[]Holding{held(4, 0, 20, 20), held(5, 0, 3, 8), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 8, ""},
+		"the scouts have yet to meet": {[]Holding{held(4, 0, 20, 21), held(5, 0, 3, 8), held(4, 1, 25, 29), held(5, 1, 3, 9)}, 8, ""},
+		"the scouts have met":         {[]Holding{held(4, 0, 20, 26), held(5, 0, 3, 8), held(4, 1, 25, 29), held(5, 1, 3, 9)}, 26, ""},
+		"a scout is healing":          {[]Holding{healing(held(4, 0, 20, 26)), held(5, 0, 3, 8), held(4, 1, 25, 29), held(5, 1, 3, 9)}, 8, ""},
+		"all have been copied":        {[]Holding{held(4, 0, 20, 20), held(5, 0, 20, 20), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 0, "one moment"},
+		"a first copy is awaited":     {[]Holding{held(4, 0, 0, 0), held(5, 0, 0, 0), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 0, "no copy of shards 0-3"},
+		"history is missing":          {[]Holding{healing(held(4, 0, 3, 9)), healing(held(5, 0, 3, 9)), held(4, 1, 3, 9), held(5, 1, 3, 9)}, 0, "history of shards 0-3"},
 	} {
-		got := Count(withStandby(t), c.holdings, 2)
-		if got.Cut != tenths(c.cut) || !strings.Contains(got.Lacking, c.lacking) || (got.Lacking == "") != (c.lacking == "") || got.Torn != c.torn {
-			t.Errorf("%s: %+v", name, got)
+		cut, lacking := TakeStock(withStandby(t), c.holdings).Takeover(2)
+		if cut != tenths(c.cut) || !strings.Contains(lacking, c.lacking) || (lacking == "") != (c.lacking == "") {
+			t.Errorf("%s: %d, %q", name, cut, lacking)
 		}
 	}
 }

@@ -65,16 +65,17 @@ func makeTakeover(order Order, standby []Report) (*Plan, error) {
 	s := newSurvey(standby)
 	s.reports = soundIn(s.layout, s.reports)
 	holdings := holdingsIn(s.reports)
-	tally, lines := Count(s.layout, holdings, 1), linesOf(s.layout, holdings)
-	if tally.Lacking != "" {
-		return nil, refuse("the standby cannot take over, as %s; start any of its nodes that are down, or else restore from a backup", tally.Lacking)
+	lines := linesOf(s.layout, holdings)
+	cut, lacking := TakeStock(s.layout, holdings).Takeover(len(s.reports))
+	if lacking != "" {
+		return nil, refuse("the standby cannot take over, as %s; start any of its nodes that are down, or else restore from a backup", lacking)
 	}
 	if !slices.ContainsFunc(lines, func(line []Holding) bool {
 		return !slices.ContainsFunc(line, func(h Holding) bool { return h.Idle < stillFlowing })
 	}) {
 		return nil, ErrStillServes
 	}
-	p := &Plan{Order: order, From: Epoch(s.layout.Epoch), After: Epoch(s.layout.Epoch), Cut: tally.Cut}
+	p := &Plan{Order: order, From: Epoch(s.layout.Epoch), After: Epoch(s.layout.Epoch), Cut: cut}
 	p.list(s.reports)
 	for _, r := range s.reports { // the lost writes were stamped by the other region's clocks
 		p.Order.At = max(p.Order.At, r.FarTime.Lettered())

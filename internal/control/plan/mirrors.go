@@ -5,17 +5,13 @@ import (
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
+	"github.com/harbor-mutual/recant/recantpb"
 )
 
 // placeMirrors gives each group as many mirrors in the standby as it has replicas. A mirror moves by way of one more:
 // the one that is too many goes only once all have caught up.
 func (p *planner) placeMirrors() {
-	m := mirrorPlanner{planner: p, held: map[cluster.NodeID]int{}, first: map[cluster.NodeID]int{}}
-	for _, n := range p.Standby() {
-		if n.State == cluster.Active && !n.Dead {
-			m.fit = append(m.fit, n.ID)
-		}
-	}
+	m := mirrorPlanner{planner: p, fit: fitToMirror(p.Layout), held: map[cluster.NodeID]int{}, first: map[cluster.NodeID]int{}}
 	if len(p.Mirrors) == 0 && len(m.fit) < p.Replicas() {
 		return
 	}
@@ -36,6 +32,36 @@ func (p *planner) placeMirrors() {
 		}
 	}
 	p.Mirrors = placed
+}
+
+func fitToMirror(l *cluster.Layout) (fit []cluster.NodeID) {
+	for _, n := range l.Standby() {
+		if n.State == cluster.Active && !n.Dead {
+			fit = append(fit, n.ID)
+		}
+	}
+	return fit
+}
+
+// stands reports whether the standby has enough nodes up to take over. An operator who is giving it up stops them first.
+func stands(l *cluster.Layout, down func(cluster.NodeID) bool) bool {
+	return len(slices.DeleteFunc(l.Standby(), func(n cluster.Node) bool { return down(n.ID) })) > l.Replicas()/2
+}
+
+// CheckMirrorsCanLeave refuses to drain or remove a node that a standby needs: with too few, it could never take over.
+func CheckMirrorsCanLeave(l *cluster.Layout, n cluster.Node, down func(cluster.NodeID) bool) error {
+	fit := fitToMirror(l)
+	others, needed := len(cluster.Without(fit, n.ID)), slices.Contains(fit, n.ID) || len(l.MirroredOn(n.ID)) > 0
+	if len(l.Mirrors) == 0 || !needed || others >= l.Replicas() || !stands(l, down) {
+		return nil
+	}
+	return recantpb.Invalidf("each shard has %d mirrors, and without %s only %d nodes of the standby could hold them; add one first. To give the standby up, stop all its nodes and then remove them",
+		l.Replicas(), n.Name, others)
+}
+
+// keepsMirrors reports whether a node that is being removed must wait for others to take its mirrors.
+func (p *planner) keepsMirrors(id cluster.NodeID) bool {
+	return len(p.MirroredOn(id)) > 0 && (len(fitToMirror(p.Layout)) >= p.Replicas() || stands(p.Layout, func(id cluster.NodeID) bool { return p.facts.Nodes[id-1].Away }))
 }
 
 type mirrorPlanner struct {

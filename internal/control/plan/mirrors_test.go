@@ -67,3 +67,24 @@ func TestMirrorsSpreadAsNodesJoinOneByOneAndLeaveTheDead(t *testing.T) {
 		t.Errorf("a dead node is in %v", l.Mirrors)
 	}
 }
+
+func TestAStandbysNodeIsRemovedOnceOthersHaveItsMirrors(t *testing.T) {
+	l, err := cluster.NewLayout([]cluster.Node{memberAt(0, false), memberAt(1, false), memberAt(2, false)}, 64, 3, 4)
+	for i := 3; i < 7 && err == nil; i++ {
+		l = settleMirrors(t, l, 0)
+		l, err = l.Amend(func(draft *cluster.Layout) error { _, err := draft.Add(memberAt(i, true)); return err })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, _ = l.Amend(func(draft *cluster.Layout) error { draft.Nodes[3].State = cluster.Removing; return nil })
+	for range 10 { // the newcomer has nothing yet
+		l = Next(l, Facts{Nodes: slices.Repeat([]NodeFacts{{Up: true}}, len(l.Nodes))})
+	}
+	if l.Node(4).State != cluster.Removing || len(l.MirroredOn(4)) != 4 {
+		t.Fatalf("it is %s, and the mirrors are %v", l.Node(4).State, l.Mirrors)
+	}
+	if l = settleMirrors(t, l, 0); l.Node(4).State != cluster.Removed {
+		t.Fatalf("it stays, and the mirrors are %v", l.Mirrors)
+	}
+}

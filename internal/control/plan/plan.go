@@ -130,7 +130,7 @@ func (p *planner) takeStock() {
 	}
 	for i := range p.Nodes {
 		n, heard := &p.Nodes[i], p.facts.Nodes[i]
-		if n.State == cluster.Removing && !needed[n.ID] {
+		if n.State == cluster.Removing && !needed[n.ID] && !p.keepsMirrors(n.ID) {
 			n.State, n.Dead = cluster.Removed, false
 		}
 		if n.State != cluster.Removed {

@@ -210,9 +210,12 @@ func (c *logCursor) next(ctx context.Context) ([]*wire.LogEntry, bool, error) {
 	var base uint64
 	var found error
 	err := r.host.inLoop(ctx, func() {
-		applied := r.store.Applied().Index
-		// While Raft is stopped, the log may not have been fitted to the store.
-		if term, ok := r.log.termEver(last.Index); r.raft == nil && !r.host.frozen.Load() || !ok || term != last.Term || last.Index > applied {
+		// While Raft is stopped, the log may not have been fitted to the store. A mirror's store goes on without its log.
+		applied, fitted := r.store.Applied().Index, r.raft != nil || r.host.frozen.Load()
+		if r.host.standsBy() {
+			applied, fitted = min(applied, r.voter.Committed.Index), r.log.holds(r.voter.Committed)
+		}
+		if term, ok := r.log.termEver(last.Index); !fitted || !ok || term != last.Term || last.Index > applied {
 			found = wal.ErrGone
 		} else if base = r.log.base.Index; last.Index < base {
 			trimmed = slices.Clone(r.log.trimmed)

@@ -67,7 +67,7 @@ func (ds departures) end(r *Replica) {
 
 func (r *Replica) awaitRedundancy(ctx context.Context) bool {
 	if r.Sealed() {
-		r.tapped.awaitEnd(ctx, r.store.Applied().Index)
+		r.tapped.awaitEnd(ctx)
 	}
 	for pause := shortestAskPause; ; pause = min(2*pause, longestAskPause) {
 		err := r.findSuccessors(ctx)

@@ -17,7 +17,7 @@ import (
 // log's files, within the bound that holds for a follower that lags, and the deletion of a parent whose end it is still reading.
 type Tap struct{ cursor logCursor }
 
-// tapped is how far the standby has a replica's log, as far as a Tap has said.
+// tapped is how far all the mirrors have a replica's log, as far as a Tap has said.
 type tapped struct {
 	upTo atomic.Uint64
 	at   atomic.Pointer[time.Time]
@@ -34,13 +34,19 @@ func NewTap(r *Replica, term, index uint64) *Tap {
 	return &Tap{logCursor{replica: r, last: restart.At(term, index), job: r.host.Budget.Start(budget.Copy, "standby")}}
 }
 
-// Stored notes that the standby has stored all that Next has returned. It reports whether there is more.
-func (t *Tap) Stored() (more bool) {
-	r := t.cursor.replica
-	r.tapped.upTo.Store(t.cursor.last.Index)
-	r.tapped.at.Store(new(time.Now()))
-	return r.store.Applied().Index > t.cursor.last.Index
+// Keep notes that the caller has stored all that Next has returned, and that the group's other mirrors lack nothing before an index.
+// That is zero if it does not know of them.
+func (t *Tap) Keep(wantedFrom uint64) {
+	upTo := t.cursor.last.Index
+	if wantedFrom > 0 {
+		upTo = min(upTo, wantedFrom-1)
+	}
+	t.cursor.replica.tapped.upTo.Store(upTo)
+	t.cursor.replica.tapped.at.Store(new(time.Now()))
 }
+
+// HasMore reports whether Next has entries to return.
+func (t *Tap) HasMore() bool { return t.cursor.replica.store.Applied().Index > t.cursor.last.Index }
 
 // Next returns some entries. With final, they end with the last one that is applied.
 func (t *Tap) Next(ctx context.Context) (entries []*wire.LogEntry, final bool, err error) {
@@ -55,9 +61,9 @@ func (t *Tap) Next(ctx context.Context) (entries []*wire.LogEntry, final bool, e
 // Close lets go of the log's files.
 func (t *Tap) Close() { t.cursor.closeDisk() }
 
-// awaitEnd returns once the standby has all of a log that has ended, or has stopped reading it.
-func (t *tapped) awaitEnd(ctx context.Context, end uint64) {
-	for at := t.at.Load(); at != nil && time.Since(*at) < tapPatience && t.upTo.Load() < end && wait.Sleep(ctx, tickEvery); {
+// awaitEnd returns once the standby has stopped reading a log that has ended. That one mirror has all of it says nothing of the others.
+func (t *tapped) awaitEnd(ctx context.Context) {
+	for at := t.at.Load(); at != nil && time.Since(*at) < tapPatience && wait.Sleep(ctx, tickEvery); {
 		at = t.at.Load()
 	}
 }

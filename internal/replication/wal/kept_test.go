@@ -121,6 +121,20 @@ func TestKeptFilesAreBoundedAndThenSweptAway(t *testing.T) {
 	}
 }
 
+func TestAReaderOutlivesAFileOfWhichItHasAllItWants(t *testing.T) {
+	const count = 200
+	l := sharedLog(count, Keep{After: upTo(0), MaxBytes: math.MaxInt64})
+	r, read := l.ReadFrom(0, 1), uint64(0)
+	for read < count {
+		_, to, err := readTo(t, r, read+1)
+		if err != nil {
+			t.Fatalf("after entry %d: %v", read, err)
+		}
+		read = to
+		must(0, l.Release(upTo(count), Keep{After: upTo(read), MaxBytes: math.MaxInt64}))
+	}
+}
+
 func FuzzReadingOneGroupOfAFrame(f *testing.F) {
 	f.Add(must((&wire.LogFrame{Sequence: 3, Records: []*wire.LogRecord{{}, {Group: 7, Entries: []*wire.LogEntry{{Index: 1}}}}}).MarshalVT()))
 	f.Fuzz(func(t *testing.T, frame []byte) {

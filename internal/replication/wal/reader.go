@@ -27,23 +27,51 @@ type Reader struct {
 	number uint64
 	file   vfs.File // nil until the first read of that number
 	at     int64
+	// wanted is above every index that it has returned. skipped says that it has left a file early, and has returned nothing since.
+	wanted  uint64
+	skipped bool
 }
 
 // ReadFrom returns a reader that starts no later than the oldest entry of a group with that index or above. Close it once.
 func (l *Log) ReadFrom(group cluster.GroupID, index uint64) *Reader {
+	r := &Reader{log: l, group: group, wanted: index}
+	l.stretches.addReaders(1)
+	r.findFile()
+	return r
+}
+
+// findFile goes to the first file that may have the wanted entry, unless the log still has the reader's own. It reports whether it has moved.
+func (r *Reader) findFile() bool {
+	l := r.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := &Reader{log: l, group: group}
-	l.stretches.addReaders(1)
-	if i := slices.IndexFunc(l.files, func(f *logFile) bool { return f.lastIndex[group] >= index }); i >= 0 {
-		r.number = l.files[i].number
+	i := slices.IndexFunc(l.files, func(f *logFile) bool { return f.lastIndex[r.group] >= r.wanted })
+	if i < 0 || r.number >= l.files[0].number {
+		return false
 	}
-	return r
+	r.number, r.at = l.files[i].number, 0
+	return true
 }
 
 // Next returns the group's entries in the next stretch of the log, which may be none. It must be called
 // only for an entry that is known to be durable: at the log's end it returns ErrGone.
-func (r *Reader) Next() (entries []*wire.LogEntry, _ error) {
+func (r *Reader) Next() ([]*wire.LogEntry, error) {
+	entries, err := r.next()
+	if err != nil && r.findFile() { // a file is let go once its wanted entries have been read, which is before its end has
+		r.skipped = true
+		return nil, r.closeFile()
+	}
+	if len(entries) == 0 {
+		return nil, err
+	}
+	if r.skipped && entries[0].Index > r.wanted {
+		return nil, ErrGone
+	}
+	r.wanted, r.skipped = max(r.wanted, entries[len(entries)-1].Index+1), false
+	return entries, nil
+}
+
+func (r *Reader) next() (entries []*wire.LogEntry, _ error) {
 	size, err := r.seek()
 	if err != nil {
 		return nil, err

@@ -32,7 +32,9 @@ type PullRequest struct {
 	// The caller has no room for more just now.
 	Full bool `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
 	// The standby could take over with all changes up to this stamp.
-	Cut           uint64 `protobuf:"fixed64,7,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut uint64 `protobuf:"fixed64,7,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Since format 6: the first entry that some mirror of the group may lack.
+	WantedFrom    uint64 `protobuf:"varint,8,opt,name=wanted_from,json=wantedFrom,proto3" json:"wanted_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *PullRequest) GetFull() bool {
 func (x *PullRequest) GetCut() uint64 {
 	if x != nil {
 		return x.Cut
+	}
+	return 0
+}
+
+func (x *PullRequest) GetWantedFrom() uint64 {
+	if x != nil {
+		return x.WantedFrom
 	}
 	return 0
 }
@@ -321,7 +330,15 @@ type Holding struct {
 	// Pairs of a first and a last stamp.
 	Straddled []uint64 `protobuf:"fixed64,6,rep,packed,name=straddled,proto3" json:"straddled,omitempty"`
 	// It can pass on the entries after this stamp.
-	KeptAfter     uint64 `protobuf:"fixed64,7,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
+	KeptAfter uint64 `protobuf:"fixed64,7,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
+	// Since format 6, as in standby's mirror. The last two are the hub's.
+	NeedsCopy bool   `protobuf:"varint,8,opt,name=needs_copy,json=needsCopy,proto3" json:"needs_copy,omitempty"`
+	Away      uint64 `protobuf:"varint,9,opt,name=away,proto3" json:"away,omitempty"`
+	Failures  uint32 `protobuf:"varint,10,opt,name=failures,proto3" json:"failures,omitempty"`
+	Spare     bool   `protobuf:"varint,11,opt,name=spare,proto3" json:"spare,omitempty"`
+	Scout     bool   `protobuf:"varint,12,opt,name=scout,proto3" json:"scout,omitempty"`
+	// Since format 6: the index of the last entry that it has logged.
+	Index         uint64 `protobuf:"varint,13,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,15 +422,66 @@ func (x *Holding) GetKeptAfter() uint64 {
 	return 0
 }
 
+func (x *Holding) GetNeedsCopy() bool {
+	if x != nil {
+		return x.NeedsCopy
+	}
+	return false
+}
+
+func (x *Holding) GetAway() uint64 {
+	if x != nil {
+		return x.Away
+	}
+	return 0
+}
+
+func (x *Holding) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Holding) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
+}
+
+func (x *Holding) GetScout() bool {
+	if x != nil {
+		return x.Scout
+	}
+	return false
+}
+
+func (x *Holding) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Tallied struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in recovery.Tally.
+	// As in standby's tally. Only format 5 goes by reached, up to which most mirrors of every group have logged.
 	Reached uint64 `protobuf:"fixed64,1,opt,name=reached,proto3" json:"reached,omitempty"`
 	Cut     uint64 `protobuf:"fixed64,2,opt,name=cut,proto3" json:"cut,omitempty"`
 	Lacking string `protobuf:"bytes,3,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	Torn    bool   `protobuf:"varint,5,opt,name=torn,proto3" json:"torn,omitempty"`
 	// Those of the caller's groups, on all nodes.
-	Holdings      []*Holding `protobuf:"bytes,4,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	Holdings []*Holding `protobuf:"bytes,4,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// Since format 6. Then next is never zero.
+	Last          uint64 `protobuf:"fixed64,6,opt,name=last,proto3" json:"last,omitempty"`
+	Limit         uint64 `protobuf:"fixed64,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Next          uint64 `protobuf:"fixed64,8,opt,name=next,proto3" json:"next,omitempty"`
+	Front         uint64 `protobuf:"fixed64,9,opt,name=front,proto3" json:"front,omitempty"`
+	FrontNext     uint64 `protobuf:"fixed64,10,opt,name=front_next,json=frontNext,proto3" json:"front_next,omitempty"`
+	Clear         bool   `protobuf:"varint,11,opt,name=clear,proto3" json:"clear,omitempty"`
+	HeldBy        string `protobuf:"bytes,12,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	Straggler     string `protobuf:"bytes,13,opt,name=straggler,proto3" json:"straggler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +551,62 @@ func (x *Tallied) GetHoldings() []*Holding {
 	return nil
 }
 
+func (x *Tallied) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Tallied) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Tallied) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *Tallied) GetFront() uint64 {
+	if x != nil {
+		return x.Front
+	}
+	return 0
+}
+
+func (x *Tallied) GetFrontNext() uint64 {
+	if x != nil {
+		return x.FrontNext
+	}
+	return 0
+}
+
+func (x *Tallied) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
+
+func (x *Tallied) GetHeldBy() string {
+	if x != nil {
+		return x.HeldBy
+	}
+	return ""
+}
+
+func (x *Tallied) GetStraggler() string {
+	if x != nil {
+		return x.Straggler
+	}
+	return ""
+}
+
 // StandbyHas asks a leader to wait until the standby could take over with all up to a stamp, and says whether it could.
 type StandbyHas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -540,7 +664,7 @@ var File_internal_replication_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"'internal/replication/wire/standby.proto\x12\vrecant.wire\x1a#internal/replication/wire/log.proto\"\x9f\x01\n" +
+	"'internal/replication/wire/standby.proto\x12\vrecant.wire\x1a#internal/replication/wire/log.proto\"\xc0\x01\n" +
 	"\vPullRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -548,7 +672,9 @@ const file_internal_replication_wire_standby_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\fR\x05chain\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x10\n" +
-	"\x03cut\x18\a \x01(\x06R\x03cut\"\xba\x01\n" +
+	"\x03cut\x18\a \x01(\x06R\x03cut\x12\x1f\n" +
+	"\vwanted_from\x18\b \x01(\x04R\n" +
+	"wantedFrom\"\xba\x01\n" +
 	"\x06Pulled\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x1e\n" +
 	"\n" +
@@ -563,7 +689,7 @@ const file_internal_replication_wire_standby_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.recant.wire.LogEntryR\aentries\"L\n" +
 	"\bHoldings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
-	"\x06groups\x18\x02 \x03(\v2\x14.recant.wire.HoldingR\x06groups\"\xbc\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x14.recant.wire.HoldingR\x06groups\"\xcd\x02\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +
@@ -572,13 +698,31 @@ const file_internal_replication_wire_standby_proto_rawDesc = "" +
 	"\x05lacks\x18\x05 \x01(\x06R\x05lacks\x12\x1c\n" +
 	"\tstraddled\x18\x06 \x03(\x06R\tstraddled\x12\x1d\n" +
 	"\n" +
-	"kept_after\x18\a \x01(\x06R\tkeptAfter\"\x95\x01\n" +
+	"kept_after\x18\a \x01(\x06R\tkeptAfter\x12\x1d\n" +
+	"\n" +
+	"needs_copy\x18\b \x01(\bR\tneedsCopy\x12\x12\n" +
+	"\x04away\x18\t \x01(\x04R\x04away\x12\x1a\n" +
+	"\bfailures\x18\n" +
+	" \x01(\rR\bfailures\x12\x14\n" +
+	"\x05spare\x18\v \x01(\bR\x05spare\x12\x14\n" +
+	"\x05scout\x18\f \x01(\bR\x05scout\x12\x14\n" +
+	"\x05index\x18\r \x01(\x04R\x05index\"\xd5\x02\n" +
 	"\aTallied\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x06R\areached\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12\x18\n" +
 	"\alacking\x18\x03 \x01(\tR\alacking\x12\x12\n" +
 	"\x04torn\x18\x05 \x01(\bR\x04torn\x120\n" +
-	"\bholdings\x18\x04 \x03(\v2\x14.recant.wire.HoldingR\bholdings\"4\n" +
+	"\bholdings\x18\x04 \x03(\v2\x14.recant.wire.HoldingR\bholdings\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\x06R\x04last\x12\x14\n" +
+	"\x05limit\x18\a \x01(\x06R\x05limit\x12\x12\n" +
+	"\x04next\x18\b \x01(\x06R\x04next\x12\x14\n" +
+	"\x05front\x18\t \x01(\x06R\x05front\x12\x1d\n" +
+	"\n" +
+	"front_next\x18\n" +
+	" \x01(\x06R\tfrontNext\x12\x14\n" +
+	"\x05clear\x18\v \x01(\bR\x05clear\x12\x17\n" +
+	"\aheld_by\x18\f \x01(\tR\x06heldBy\x12\x1c\n" +
+	"\tstraggler\x18\r \x01(\tR\tstraggler\"4\n" +
 	"\n" +
 	"StandbyHas\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x10\n" +

@@ -46,7 +46,11 @@ func describeStandby(s *recantpb.StandbyStatus) string {
 	if !s.Ready {
 		return fmt.Sprintf("The standby could not take over now, as %s.", s.Lacking)
 	}
-	return fmt.Sprintf("The standby could take over. It has every change up to %s, which was %.2f s ago.", exactTime(s.Cut), s.LagS)
+	has := fmt.Sprintf("It has every change up to %s, which was %.2f s ago.", exactTime(s.Cut), s.LagS)
+	if s.Incomplete != "" {
+		return fmt.Sprintf("The standby is not whole: %s. %s A takeover would keep those.", s.Incomplete, has)
+	}
+	return "The standby could take over. " + has
 }
 
 func exactTime(version uint64) string {

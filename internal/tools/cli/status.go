@@ -59,7 +59,7 @@ func (a *app) printCluster(status *recantpb.StatusResponse, all bool) error {
 			a.printf("\n")
 			a.printTable(rows)
 		}
-		if s := status.Standby; s.GetReady() { // the advice has the other case
+		if s := status.Standby; s.GetReady() && s.Incomplete == "" { // the advice has the other cases
 			a.printf("\n%s\n", describeStandby(s))
 		}
 		a.printCautions(status)

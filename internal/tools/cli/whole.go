@@ -70,8 +70,8 @@ func lacking(status, earlier *recantpb.StatusResponse) string {
 			return n.Name + " is waiting for the time"
 		}
 	}
-	if s := status.Standby; s != nil && !s.Ready {
-		return "the standby could not take over, as " + s.Lacking
+	if s := status.Standby; s != nil && (!s.Ready || s.Incomplete != "") {
+		return "the standby is not whole: " + cmp.Or(s.Incomplete, s.Lacking) // release 0.5.0 gives only the second
 	}
 	applied := map[uint32]uint64{}
 	for _, g := range cmp.Or(earlier, status).Groups {

@@ -13,7 +13,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// AddStandby has new nodes join the standby. If that then has enough of them, it returns once it could take over.
+// AddStandby has new nodes join the standby. If that then has enough of them, it returns once it is whole.
 func (c *Cluster) AddStandby(ctx context.Context, count int) error {
 	if err := c.add(ctx, count, true); err != nil {
 		return err
@@ -22,6 +22,7 @@ func (c *Cluster) AddStandby(ctx context.Context, count int) error {
 }
 
 // AwaitStandby returns once the standby could take over with all changes up to a version, or has too few nodes for that.
+// With no version, it must be whole.
 func (c *Cluster) AwaitStandby(ctx context.Context, upTo uint64) error {
 	conn, err := client.Dial(ctx, client.Config{Addrs: c.Addrs(), Token: c.Token})
 	if err != nil {
@@ -37,10 +38,10 @@ func (c *Cluster) AwaitStandby(ctx context.Context, upTo uint64) error {
 		switch s := status.Standby; {
 		case s == nil:
 			return false, errors.New("the cluster has no standby")
-		case s.Ready && s.Cut >= upTo || len(nodes) < len(status.Groups[0].Replicas):
+		case s.Ready && s.Cut >= upTo && (upTo > 0 || s.Incomplete == "") || len(nodes) < len(status.Groups[0].Replicas):
 			return true, nil
 		default:
-			return false, fmt.Errorf("the standby lags by %.1f s, or could not take over: %s", s.LagS, s.Lacking)
+			return false, fmt.Errorf("the standby lags by %.1f s, or is not whole: %s", s.LagS, s.Incomplete)
 		}
 	})
 }

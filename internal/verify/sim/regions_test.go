@@ -34,6 +34,12 @@ func longLogs(groups int) shape {
 }
 
 func (s *scenario) addStandby(nodes int) *regions {
+	r := s.newStandby(nodes)
+	r.awaitWholeStandby()
+	return r
+}
+
+func (s *scenario) newStandby(nodes int) *regions {
 	r := &regions{scenario: s}
 	s.t.Cleanup(func() {
 		for _, m := range r.standby {
@@ -44,7 +50,6 @@ func (s *scenario) addStandby(nodes int) *regions {
 	for range nodes {
 		r.growStandby()
 	}
-	r.awaitStandby()
 	return r
 }
 
@@ -69,6 +74,19 @@ func (r *regions) awaitStandby() {
 	r.await(func() error {
 		status, err := r.machines[0].status()
 		if s := status.GetStandby(); err != nil || !s.GetReady() || s.Cut < now {
+			return errors.Join(err, fmt.Errorf("the standby is %v", s))
+		}
+		return nil
+	})
+}
+
+// awaitWholeStandby also waits for every mirror, and for a lag of under 2 s.
+func (r *regions) awaitWholeStandby() {
+	r.t.Helper()
+	r.awaitStandby()
+	r.await(func() error {
+		status, err := r.machines[0].status()
+		if s := status.GetStandby(); err != nil || s.Incomplete != "" || s.LagS >= 2 {
 			return errors.Join(err, fmt.Errorf("the standby is %v", s))
 		}
 		return nil

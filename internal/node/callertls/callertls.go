@@ -7,6 +7,7 @@ package callertls
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -39,7 +40,7 @@ func Config(own *tls.Config, operators *Files) *tls.Config {
 		if hello.ServerName == "" && len(nodes.Leaf.IPAddresses) > 0 || nodes.Leaf.VerifyHostname(hello.ServerName) == nil {
 			return nodes, nil
 		}
-		return operators.current.Load(), nil
+		return &operators.current.Load().Certificate, nil
 	}
 	return config
 }
@@ -47,7 +48,7 @@ func Config(own *tls.Config, operators *Files) *tls.Config {
 // Files is an operator's certificate, as its files last held it whole.
 type Files struct {
 	chain, key string
-	current    atomic.Pointer[tls.Certificate]
+	current    atomic.Pointer[chain]
 }
 
 // Open reads a chain of certificates and its key, in PEM.
@@ -58,16 +59,22 @@ func Open(chain, key string) (*Files, error) {
 }
 
 func (f *Files) read() (changed bool, _ error) {
-	next, err := tls.LoadX509KeyPair(f.chain, f.key)
+	next, err := loadChain(f.chain, f.key)
+	last := f.current.Load()
+	if err == nil && last != nil {
+		err = next.checkReplaces(last, time.Now())
+	}
 	if err != nil {
 		return false, fmt.Errorf("the certificate %s and its key %s: %w", f.chain, f.key, err)
 	}
-	last := f.current.Swap(&next)
-	return last == nil || !slices.EqualFunc(last.Certificate, next.Certificate, slices.Equal), nil
+	f.current.Store(next)
+	return last == nil || !slices.EqualFunc(last.links, next.links, (*x509.Certificate).Equal), nil
 }
 
-// Expires returns the end of the certificate that callers are given.
-func (f *Files) Expires() time.Time { return f.current.Load().Leaf.NotAfter }
+// Expires returns the earliest end in the chain that callers are given.
+func (f *Files) Expires() time.Time {
+	return slices.MinFunc(f.current.Load().links, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
 
 // Follow reads the files again until ctx ends. The two cannot be replaced at once, so a pair that does not fit changes nothing.
 func (f *Files) Follow(ctx context.Context, log *slog.Logger) {

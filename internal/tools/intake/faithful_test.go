@@ -103,6 +103,8 @@ func TestDoubtfulNumbersAreNotGuessed(t *testing.T) {
 			[]string{`2 invalid: the ID "1.23457E+11" looks like a long number that a spreadsheet has rounded`, "3 invalid: the ID", "4 12E3"}},
 		{"id,n\n1001.0,1\n1002.0,1\n", Options{Key: "id"}, []string{`stop: invalid: line 2: every ID in the column "id" has a fraction of zero`}},
 		{"id,n\n1.0,1\n", Options{Key: "id", Types: map[string]string{"id": "text"}}, []string{"2 1.0"}},
+		{`{"id":1001.0}` + "\n" + `{"id":1e3}` + "\n" + `{"id":"1001.0"}` + "\n" + `{"id":1.5}` + "\n" + `{"id":100}`, Options{Key: "id"},
+			[]string{"1 invalid: the ID", "2 invalid: the ID", "3 1001.0", "4 1.5", "5 100"}},
 		{"id,n\n1.0,1\n1.1,1\n", Options{Key: "id"}, []string{"2 1.0", "3 1.1"}},
 		{`{"id":1.23457E+11}` + "\n" + `{"id":"1.23457E+11"}`, Options{Key: "id"}, []string{"1 invalid: the ID", "2 1.23457E+11"}},
 		{"key,n\na,\"$1,200.50\"\nb,-$5\nc,($ 7)\nd,8\ne,€9\nf,1$2\n", number,

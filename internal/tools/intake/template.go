@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 
@@ -101,10 +102,22 @@ func (t template) fromObject(object []byte) (string, error) {
 	return t.fill(func(i int) (string, error) { return idOf(members[t.fields[i]]) })
 }
 
+// asFloat matches a JSON number that has an exponent, or a fraction of zero.
+var asFloat = regexp.MustCompile(`\.0+$|[eE]`)
+
+// checkNotFloat refuses a number that would give another key than the same number does in its plain form.
+func checkNotFloat(id []byte) error {
+	if asFloat.Match(id) {
+		return recantpb.Invalidf("the ID %.40s looks like a whole number that a tool has turned into a float; write it in plain digits, "+
+			"or if it is right, give it as a JSON string", id)
+	}
+	return nil
+}
+
 // idOf returns the text of a string or a number, and nothing for any other value.
 func idOf(value jsontext.Value) (text string, _ error) {
 	if value.Kind() == '0' {
-		return string(value), checkNotRounded(string(value))
+		return string(value), cmp.Or(checkNotRounded(string(value)), checkNotFloat(value))
 	}
 	_ = json.Unmarshal(value, &text) // anything but a string leaves it empty
 	return text, nil

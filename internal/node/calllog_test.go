@@ -79,6 +79,10 @@ func TestACallCanBeFoundByItsRequestID(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireLine(strings.Join(header.Get("x-request-id"), ""), "call=write")
+	if _, err := api.Get(ctx, &recantpb.GetRequest{Keys: []string{"k", ""}}, grpc.Header(&header)); err != nil {
+		t.Fatal(err)
+	}
+	requireLine(strings.Join(header.Get("x-request-id"), ""), "a call failed", "call=get", "code=invalid")
 	stream, err := api.Stream(ctx)
 	if err == nil {
 		err = stream.Send(&recantpb.StreamRequest{Id: 7, Call: &recantpb.StreamRequest_Write{Write: write}})

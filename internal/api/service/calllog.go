@@ -54,7 +54,8 @@ func isAnswer(code recantpb.Code) bool {
 // note returns the call's failure. An outage that it logs gains the request's ID, there or in the items of resp.
 func (l *callLog) note(ctx context.Context, c Caller, r rule, took stages, resp any, failure *recantpb.Error) *recantpb.Error {
 	written, _ := resp.(*recantpb.WriteResponse)
-	worst := cmp.Or(failure, worstOf(written.GetResults()))
+	got, _ := resp.(*recantpb.GetResponse)
+	worst := cmp.Or(failure, worstOf(written.GetResults()), worstOf(got.GetRecords()))
 	if isAnswer(worst.GetCode()) && took.ended < l.slow+r.waits {
 		return failure
 	}
@@ -82,13 +83,19 @@ func (l *callLog) note(ctx context.Context, c Caller, r rule, took stages, resp 
 			written.Results[i].Error = name(result.Error)
 		}
 	}
+	for i, record := range got.GetRecords() {
+		if isOutage(record.GetError().GetCode()) {
+			got.Records[i] = proto.CloneOf(record)
+			got.Records[i].Error = name(record.Error)
+		}
+	}
 	return name(failure)
 }
 
 // worstOf returns the first outage among some items, or else the first failure that is no answer, or nil.
-func worstOf(results []*recantpb.WriteResult) (worst *recantpb.Error) {
-	for _, result := range results {
-		if e := result.GetError(); isOutage(e.GetCode()) {
+func worstOf[Item interface{ GetError() *recantpb.Error }](items []Item) (worst *recantpb.Error) {
+	for _, item := range items {
+		if e := item.GetError(); isOutage(e.GetCode()) {
 			return e
 		} else if worst == nil && !isAnswer(e.GetCode()) {
 			worst = e

@@ -23,13 +23,23 @@ const Notable = 10 * time.Millisecond
 const mostWaits, shownWaits = 64, 4
 
 // traceparent is W3C Trace Context's. A later version may add fields.
-var traceparent = regexp.MustCompile(`^[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}(?:$|-)`)
+var traceparent = regexp.MustCompile(`^([0-9a-f]{2})-([0-9a-f]{32})-([0-9a-f]{16})-[0-9a-f]{2}($|-)`)
+
+// traceOf returns the trace's ID in a sound traceparent.
+func traceOf(header string) (id string, sound bool) {
+	found := traceparent.FindStringSubmatch(header)
+	if found == nil {
+		return "", false
+	}
+	version, id, parent, more := found[1], found[2], found[3], found[4]
+	return id, version != "ff" && (version != "00" || more == "") && strings.Trim(id, "0") != "" && strings.Trim(parent, "0") != ""
+}
 
 // NewID returns the trace's ID from the values of a traceparent header or, if it has no sound one, 32 random digits.
 func NewID(parents []string) string {
 	if len(parents) == 1 {
-		if found := traceparent.FindStringSubmatch(parents[0]); found != nil && strings.Trim(found[1], "0") != "" {
-			return found[1]
+		if id, sound := traceOf(parents[0]); sound {
+			return id
 		}
 	}
 	var random [16]byte

@@ -14,6 +14,9 @@ func TestAnIDFollowsOnlyASoundTraceparent(t *testing.T) {
 	for header, follows := range map[string]bool{
 		"00-" + trace + "-b7ad6b7169203331-01":                   true,
 		"01-" + trace + "-b7ad6b7169203331-01-more":              true,
+		"ff-" + trace + "-b7ad6b7169203331-01":                   false,
+		"00-" + trace + "-0000000000000000-01":                   false,
+		"00-" + trace + "-b7ad6b7169203331-01-more":              false,
 		"00-" + trace + "-b7ad6b7169203331":                      false,
 		"00-" + strings.ToUpper(trace) + "-b7ad6b7169203331-01":  false,
 		"00-" + strings.Repeat("0", 32) + "-b7ad6b7169203331-01": false,

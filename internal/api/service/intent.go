@@ -9,12 +9,19 @@ import (
 )
 
 // prepareIntent checks an intent, if there is one, and compacts its arguments.
-func (s *Service) prepareIntent(intent *recantpb.Intent) (err error) {
+func (s *Service) prepareIntent(intent *recantpb.Intent) error {
+	if intent != nil && !s.deps.Router.Layout().Has(format.Intents) {
+		return recantpb.Invalidf("an intent needs the upgrade to be finalized")
+	}
+	return PrepareIntent(intent)
+}
+
+// PrepareIntent is the part of prepareIntent that holds in any cluster.
+func PrepareIntent(intent *recantpb.Intent) (err error) {
 	if intent == nil {
 		return nil
 	}
 	if err := cmp.Or(
-		require(s.deps.Router.Layout().Has(format.Intents), "an intent needs the upgrade to be finalized"),
 		recantpb.CheckRequired("the intent's name", intent.Name, recantpb.MaxIntentNameBytes),
 		require(!recantpb.IsSystemKey(intent.Name), "an intent's name may not begin with "+recantpb.SystemPrefix),
 		checkCount("bytes of the intent's args", len(intent.Args), recantpb.MaxIntentArgsBytes),

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/guard/book"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -57,10 +59,11 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 	}
 	if o.DryRun {
 		checkItems(ctx, c, pick(batch, (*Outcome).pending))
+		checkClean(ctx, c, pick(batch, func(row *Outcome) bool { return row.pending() && row.Write.IfClean }))
 	}
 	// In a replay, a row's record is as the rows before it leave it, so looking ahead tells nothing.
 	looked := pick(batch, func(row *Outcome) bool {
-		return row.pending() && (row.Source != 0 || o.doubtsBare(row) || !o.Replay && (o.DryRun || row.createsOnly() || row.overwrites() && !o.Recreate))
+		return row.pending() && (row.Source != 0 || o.doubtsBare(row) || !o.Replay && (o.foresees(row) || row.createsOnly() || row.overwrites() && !o.Recreate))
 	})
 	var deleted []*Outcome
 	for row := range withRecords(looked, func(rows []*Outcome) { look(ctx, c, rows) }) {
@@ -76,18 +79,38 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 			deleted = append(deleted, row)
 		case row.replacesSource() && row.foundDeleted() && row.found.Version != row.Source:
 			row.failDeleted()
-		// A creation that was sent to a live record would go through if someone deleted that first.
-		case o.DryRun, row.createsOnly() && row.found.Value != nil:
-			if row.settle(row.foresee()); row.pending() && o.guards != nil {
-				row.Err = o.guards.foresee(row)
-			}
 		default:
 			row.Write.IfNew = row.createsOnly() && !o.Recreate // it may be created and deleted before the write arrives
+			o.judge(row)
 		}
 	}
 	o.keepDeleted(ctx, c, deleted)
+	for _, row := range deleted {
+		o.judge(row)
+	}
 	if !o.DryRun {
 		write(ctx, c, pick(batch, (*Outcome).pending))
+	}
+}
+
+// foresees reports whether a row is judged here. One that is to be written must be, if a guard binds it, as a leader's refusal could suspend its actor.
+func (o Options) foresees(row *Outcome) bool {
+	w := &row.Write
+	return o.DryRun || w.Resolves == "" && slices.ContainsFunc(o.guards.book, func(guard *book.Guard) bool {
+		return guard.Mode != book.Warn && guard.Binds(w.Key, cmp.Or(w.Actor, o.guards.actor, o.guards.subject), o.guards.subject)
+	})
+}
+
+// judge gives a row the outcome that a leader would, unless that is to write it. The row has its record, and its last condition.
+func (o Options) judge(row *Outcome) {
+	// A creation that was sent to a live record would go through if someone deleted that first.
+	if !row.pending() || !o.foresees(row) && (!row.createsOnly() || row.found.Value == nil) {
+		return
+	}
+	if row.settle(row.foresee()); row.pending() {
+		row.Err = o.guards.foresee(row)
+	} else if row.Unchanged && row.heldBySet() {
+		row.breach = o.guards.foresee(row)
 	}
 }
 
@@ -157,7 +180,10 @@ func (o *Outcome) checked(by service.Grant) (*recantpb.Write, error) {
 	m.Op, m.Key, m.Value, m.Actor, m.Run, m.Reason = w.Op, w.Key, w.Value, w.Actor, w.Run, w.Reason
 	m.IfVersion, m.Overwrite, m.IfChanged = uint64(w.IfVersion), w.Overwrite, w.IfChanged
 	err := by.CheckWrite(m)
-	w.Value = m.Value
+	if w.Value = m.Value; err == nil && m.Intent != nil {
+		err = service.PrepareIntent(m.Intent)
+		w.Intent.Args = m.Intent.Args
+	}
 	return m, err
 }
 

@@ -39,7 +39,7 @@ type Options struct {
 	Checked func(rows int)
 
 	grant service.Grant
-	// guards is nil unless this pass is a dry run.
+	// guards has the counts of one pass.
 	guards *guards
 	// replayChecked says that every row of a replay has passed. The records may from then on be of its own making.
 	replayChecked bool
@@ -53,6 +53,8 @@ type Outcome struct {
 	Deleted bool
 	// found is the row's record, if that was read.
 	found client.Record
+	// breach is a guard's refusal of an unchanged row, should its set write it.
+	breach error
 }
 
 // ErrRefused says that nothing was written, because of the rows that were reported.
@@ -77,7 +79,7 @@ func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, re
 
 func (o Options) check(ctx context.Context, c *client.Client, file *intake.File, report func([]Outcome)) error {
 	o.DryRun = true
-	o.Replay = o.Replay || file.Skipping() // all that matters then is that the file can be read to its end
+	o.Replay = o.Replay || file.Skipping() // the file must be readable to its end, and the next pass judges its rows
 	var refused error
 	rows := 0
 	err := o.pass(ctx, c, file.Rows, func(batch []Outcome) {
@@ -97,11 +99,9 @@ func (o Options) check(ctx context.Context, c *client.Client, file *intake.File,
 func (o Options) pass(ctx context.Context, c *client.Client, rows iter.Seq2[intake.Row, error], report func([]Outcome)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if o.DryRun {
-		var err error
-		if o.guards, err = askGuards(ctx, c); err != nil {
-			return err
-		}
+	var err error
+	if o.guards, err = askGuards(ctx, c); err != nil {
+		return err
 	}
 	inFlight := batchesInFlight
 	if o.Replay && !o.DryRun {

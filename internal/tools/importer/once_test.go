@@ -149,7 +149,7 @@ func TestARowReportedUnchangedIsNotWrittenByALateAttempt(t *testing.T) {
 	wantValueOfA(t, clerk, `"edited"`)
 }
 
-func undo(t *testing.T, c *client.Client, run string) {
+func undo(t *testing.T, c *client.Client, run string) (id string) {
 	t.Helper()
 	rollback, err := c.CreateRollback(t.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: run}})
 	if err == nil {
@@ -158,6 +158,7 @@ func undo(t *testing.T, c *client.Client, run string) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return rollback.Id
 }
 
 func TestARerunLeavesDeletedRecordsDeleted(t *testing.T) {

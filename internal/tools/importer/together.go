@@ -12,7 +12,7 @@ import (
 
 // applyTogether is apply for rows that are to be written whole or not at all.
 func (o Options) applyTogether(ctx context.Context, c *client.Client, set []Outcome) {
-	set[0].Err = cmp.Or(set[0].Err, checkPuts(set))
+	set[0].Err = cmp.Or(set[0].Err, checkPuts(set), checkShared(set))
 	trial := o
 	trial.DryRun, trial.Replay = true, false
 	trial.apply(ctx, c, set)
@@ -51,12 +51,37 @@ func checkPuts(set []Outcome) error {
 	return service.CheckPuts(writes...)
 }
 
+// checkShared checks what a transaction takes from any of its writes for them all. It gives every row if_clean, if one has that.
+func checkShared(set []Outcome) error {
+	var resolves string
+	var clean bool
+	for _, row := range set {
+		if resolves, clean = cmp.Or(resolves, row.Write.Resolves), clean || row.Write.IfClean; row.Write.Resolves != "" && row.Write.Resolves != resolves {
+			return recantpb.Invalidf("a set can settle the conflicts of only one rollback")
+		}
+	}
+	if clean && resolves != "" {
+		return errCleanResolve
+	}
+	for i := range set {
+		set[i].Write.IfClean = clean
+	}
+	return nil
+}
+
+// heldBySet reports whether a row is written with its set even if it changes nothing, so that the commit checks its version.
+func (o *Outcome) heldBySet() bool {
+	return o.Together != "" && o.found.Version == o.Write.IfVersion && o.Write.Op != client.OpDelete && !o.Write.Overwrite
+}
+
 // recheckUnchanged keeps a record that has its row's value from excusing that row from a set. The value may be another
 // writer's, as of a counter. Only what an earlier import has written of a set that was too large is left alone.
 func recheckUnchanged(ctx context.Context, c *client.Client, set []Outcome) {
 	for _, row := range pick(set, func(row *Outcome) bool { return row.Unchanged && !row.Write.Overwrite }) {
-		if row.found.Version == row.Write.IfVersion {
-			row.Unchanged = row.Write.Op == client.OpDelete // or else the commit checks it
+		if row.heldBySet() {
+			row.Unchanged, row.Err = false, row.breach
+		} else if row.found.Version == row.Write.IfVersion {
+			continue // it deletes a record that is gone
 		} else if own, err := row.wroteFound(ctx, c); !own {
 			row.Unchanged = false
 			row.Err = cmp.Or[error](err, recantpb.Errorf(client.CodeVersionMismatch, "%.100q has changed since, though to the row's value", row.Write.Key))

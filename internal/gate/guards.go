@@ -241,7 +241,7 @@ func breachOf(guard *book.Guard, p *Proposal, why error) *recantpb.GuardBreach {
 func (g *Gate) show(p *Proposal) error {
 	k := g.keeper
 	err := g.w.Look(p.Key, func(_ hlc.Timestamp, value []byte) { k.before = append(k.before[:0], value...) })
-	k.seen = rule.Change{Before: k.before, After: p.Value, Key: p.Key, Actor: p.Actor, Run: p.Run, Conditional: p.Conditional}
+	k.seen = rule.Change{Before: k.before, After: p.Value, Key: p.Key, Actor: p.Actor, Run: p.Run, Conditional: p.Conditional, Resolve: p.Op == change.Resolve}
 	if p.Edits && err == nil {
 		k.after, err = delta.Apply(k.after[:0], k.before, p.Edit)
 		k.seen.After = k.after

@@ -176,7 +176,7 @@ var variables = map[string]node{
 	"after":       {anyJSON, func(e *Evaluator) value { return e.record(e.change.After) }},
 	"key":         {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.Key)) }},
 	"actor":       {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.Actor)) }},
-	"run":         {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.Run)) }},
+	"run":         {text, func(e *Evaluator) value { return textOf(bytesOf(e.change.run())) }},
 	"conditional": {boolean, func(e *Evaluator) value { return truthOf(e.change.Conditional) }},
 }
 

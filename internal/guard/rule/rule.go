@@ -17,6 +17,16 @@ type Change struct {
 	Before, After   []byte
 	Key, Actor, Run string
 	Conditional     bool
+	// Resolve says that the change settles a conflict.
+	Resolve bool
+}
+
+// run stands in for a resolve's, if that has none. One by set cannot be given a run, and its rollback names it as well as one would.
+func (c *Change) run() string {
+	if c.Resolve && c.Run == "" {
+		return "resolve"
+	}
+	return c.Run
 }
 
 // Rule is compiled. Any number of goroutines may use one.

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
-	"github.com/harbor-mutual/recant/internal/guard/book"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/store"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -95,10 +93,7 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 
 // foresees reports whether a row is judged here. One that is to be written must be, if a guard binds it, as a leader's refusal could suspend its actor.
 func (o Options) foresees(row *Outcome) bool {
-	w := &row.Write
-	return o.DryRun || w.Resolves == "" && slices.ContainsFunc(o.guards.book, func(guard *book.Guard) bool {
-		return guard.Mode != book.Warn && guard.Binds(w.Key, cmp.Or(w.Actor, o.guards.actor, o.guards.subject), o.guards.subject)
-	})
+	return o.DryRun || row.Write.Resolves == "" && o.guards.Bind(&row.Write)
 }
 
 // judge gives a row the outcome that a leader would, unless that is to write it. The row has its record, and its last condition.
@@ -108,9 +103,9 @@ func (o Options) judge(row *Outcome) {
 		return
 	}
 	if row.settle(row.foresee()); row.pending() {
-		row.Err = o.guards.foresee(row)
+		row.Err = o.guards.Judge(&row.Write, row.found.Value)
 	} else if row.Unchanged && row.heldBySet() {
-		row.breach = o.guards.foresee(row)
+		row.breach = o.guards.Judge(&row.Write, row.found.Value)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/api/service"
+	"github.com/harbor-mutual/recant/internal/tools/foresight"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -40,7 +41,7 @@ type Options struct {
 
 	grant service.Grant
 	// guards has the counts of one pass.
-	guards *guards
+	guards *foresight.Guards
 	// replayChecked says that every row of a replay has passed. The records may from then on be of its own making.
 	replayChecked bool
 }
@@ -100,7 +101,7 @@ func (o Options) pass(ctx context.Context, c *client.Client, rows iter.Seq2[inta
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var err error
-	if o.guards, err = askGuards(ctx, c); err != nil {
+	if o.guards, err = foresight.AskGuards(ctx, c); err != nil {
 		return err
 	}
 	inFlight := batchesInFlight

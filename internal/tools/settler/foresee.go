@@ -40,6 +40,14 @@ func (s *Settler) foreseeSet(ctx context.Context, set []intake.Row, d *recantpb.
 		if after[i], err = valueAfter(row.Write, before[i]); err != nil {
 			return err
 		}
+		if err := s.guards.CheckResolve(&row.Write, d.GetBefore().GetValue(), after[i]); err != nil {
+			return err
+		}
+	}
+	for _, row := range set {
+		if err := s.guards.Count(&row.Write); err != nil {
+			return err
+		}
 	}
 	for i, row := range set {
 		if s.OnForeseen != nil {

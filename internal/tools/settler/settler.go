@@ -15,6 +15,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/api/service"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/store/delta"
+	"github.com/harbor-mutual/recant/internal/tools/foresight"
 	"github.com/harbor-mutual/recant/internal/tools/intake"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -53,6 +54,8 @@ type Settler struct {
 	Tally
 
 	grant service.Grant
+	// guards is set in a dry run.
+	guards *foresight.Guards
 	// states has each row's key. One with no conflict has no state.
 	states map[string]recantpb.ConflictState
 	// bare has the rows that must be compared with their records before any is written, by key.
@@ -65,6 +68,11 @@ type Settler struct {
 func (s *Settler) Run(ctx context.Context, rows iter.Seq2[intake.Row, error]) (err error) {
 	if s.grant, err = service.AskGrant(ctx, s.Client.Service()); err != nil {
 		return err
+	}
+	if s.DryRun {
+		if s.guards, err = foresight.AskGuards(ctx, s.Client); err != nil {
+			return err
+		}
 	}
 	if err := s.check(rows); err != nil {
 		return err

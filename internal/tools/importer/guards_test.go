@@ -77,7 +77,9 @@ func TestTheCheckFindsWhatANodeWouldRefuse(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	row := func(key, more string) string { return fmt.Sprintf(`{"op":"put","key":%q,"value":2,%s}`+"\n", key, more) }
+	row := func(key, more string) string {
+		return fmt.Sprintf(`{"op":"put","key":%q,"value":2,%s}`+"\n", key, more)
+	}
 	inSet := func(key, more string) string { return row(key, `"together":"1",`+more) }
 	resolves := func(id string) string { return fmt.Sprintf(`"resolves":%q`, id) }
 	for _, test := range [][2]string{

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -52,12 +53,15 @@ func (c *Client) Replay(ctx context.Context, rollback string, functions Function
 			return t.report(), err
 		}
 		req.Cursor, req.Results = resp.Cursor, nil
-		for size := 0; len(req.Results) < len(resp.Calls) && size < recantpb.MaxPageBytes; {
+		for size, began := 0, time.Now(); len(req.Results) < len(resp.Calls) && size < recantpb.MaxPageBytes && time.Since(began) < answerWithin; {
 			result := c.rerun(ctx, functions, resp.Calls[len(req.Results)])
 			req.Results, size = append(req.Results, result), size+result.SizeVT()
 		}
 	}
 }
+
+// answerWithin keeps the node from forgetting a replay whose functions are slow. It asks again for the calls that are left.
+const answerWithin = 20 * time.Second
 
 // tally has the latest word on each record.
 type tally struct {

@@ -1401,7 +1401,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/ReplayDifference"}
         fields_omitted: {type: integer, format: int64}
-        left_open: {type: string, enum: [no_intent, no_function, failed, too_large, forbidden, guard_violated, changed, other_rollback]}
+        left_open: {type: string, enum: [no_intent, no_function, failed, too_large, forbidden, guard_violated, changed, other_rollback, other_records]}
         why: {type: string}
     ReplaySave:
       type: object

@@ -21,6 +21,8 @@ None of the other options was built, so there are no numbers for them.
 
 ## Strays
 
+This section and the first of the limits describe release 0.5.0. [They were withdrawn](replay-only-conflicts.md).
+
 A rerun may write a key that the first run did not. The trace has flagged none of that key's later readers. So they are looked up, in the index of reads and among the scanners, and become steps. All the keys that are swayed so are one set, since no list would remember a part that a crash left out.
 
 - **A read of a key that never existed left no trace,** so its reader could not be found. [All work now declares it](bugs/replay-misses-reader-of-absent-record.md) as version 1.

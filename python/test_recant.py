@@ -250,9 +250,10 @@ class Calm(WithClient):
             due = sum(record.value["due"] for record in transaction.scan("again/bill/"))
             if due > 100:
                 transaction.put("again/warning", args["text"])
+                transaction.put("again/letter", [])
             else:
                 cheap = [record.key for record in transaction.query("again", to=50)]
-                transaction.put("again/thanks", [args["text"], *cheap])
+                transaction.put("again/letter", [args["text"], *cheap])
             transaction.patch("again/account", {"owed": due})
 
         self.client.create_index("again", "again/policy/", "premium")
@@ -267,14 +268,14 @@ class Calm(WithClient):
             time.sleep(0.02)
 
         lacking = self.client.replay(rollback, {"bill": bill, "charge": lambda *_: 1 / 0}, dry_run=True)
-        self.assertEqual([(row["key"], row["left_open"]) for row in lacking.left_open], [("again/account", "failed"), ("again/warning", "failed")])
-        self.assertEqual([row["left_open"] for row in self.client.replay(rollback, {}).left_open], 4 * ["no_function"])
+        self.assertEqual([(row["key"], row["left_open"]) for row in lacking.left_open], [("again/account", "failed"), ("again/letter", "failed"), ("again/warning", "failed")])
+        self.assertEqual([row["left_open"] for row in self.client.replay(rollback, {}).left_open], 5 * ["no_function"])
         for dry_run in True, False:
             self.assertEqual(self.client.get("again/account").value["owed"], 300)
             report = self.client.replay(rollback, {"bill": bill, "charge": charge}, dry_run=dry_run)
             self.assertEqual((report.settled, report.left_open), (5, []))
             self.assertEqual(report.totals, {("again/", "due"): Decimal("-299.7"), ("again/", "owed"): Decimal("-299.7")})
-        self.assertEqual([record.value for record in self.client.read(["again/account", "again/thanks", "again/warning"])],
+        self.assertEqual([record.value for record in self.client.read(["again/account", "again/letter", "again/warning"])],
                          [{"owed": Decimal("0.3"), "name": "Ann"}, ["hello", "again/policy/a", "again/policy/b"], None])
         self.assertEqual(list(self.client.conflicts(rollback, state="open")), [])
         self.client.delete_index("again")

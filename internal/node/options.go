@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/conflict/replay"
 	"github.com/harbor-mutual/recant/internal/node/callertls"
 	"github.com/harbor-mutual/recant/internal/replication/peer"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
@@ -97,6 +98,8 @@ type Options struct {
 	FewScans int
 	// ReplayPage is how many conflicts a replay takes at a time. Zero is the default.
 	ReplayPage int
+	// TuneReplays may be nil.
+	TuneReplays func(*replay.Deps)
 	// SmallNews is the most bytes of a search's news that go to each group, where more go to each node. Zero is the default.
 	SmallNews int
 }

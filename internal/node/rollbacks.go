@@ -75,7 +75,10 @@ func newRollbacks(rt *route.Router, host *replica.Host, recs *records.Records, b
 	repairs.AddRecordStep(rollback.Repair, store.RollbacksState)
 	repairs.AddRecordStep(resolve.Repair, store.RollbacksState)
 	repairs.OnGaps = requests.TraceGaps
-	forReplays := replay.Deps{Router: rt, Budget: b, Records: recs, Rollbacks: rollbacks, Lookup: history, Trace: traces, Lists: lists, Conflicts: indexes, PageKeys: o.ReplayPage}
+	forReplays := replay.Deps{Router: rt, Budget: b, Records: recs, Rollbacks: rollbacks, Undone: undoers, Lookup: history, Trace: traces, Lists: lists, Conflicts: indexes, PageKeys: o.ReplayPage}
+	if o.TuneReplays != nil {
+		o.TuneReplays(&forReplays)
+	}
 	return rollbackCalls{requests, lists, resolver, suspensions, repairs, sys, terms, indexes, forReplays}
 }
 

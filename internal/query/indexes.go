@@ -97,6 +97,19 @@ func (s *Indexes) readList(ctx context.Context) (list, error) {
 	return parseList(stored.Value)
 }
 
+// DeclaredAt returns the indexes of a moment, and since when there had been just those.
+func (s *Indexes) DeclaredAt(ctx context.Context, asOf hlc.Timestamp) (all []fieldindex.Definition, since hlc.Timestamp, _ error) {
+	stored, err := s.deps.System.Read(ctx, listKey, asOf)
+	if err != nil {
+		return nil, 0, err
+	}
+	l, err := parseList(stored.Value)
+	for _, d := range l.Indexes {
+		all = append(all, definitionOf(d.proto()))
+	}
+	return all, hlc.Timestamp(stored.Version), err
+}
+
 // Reach refuses a prefix that is outside a caller's own.
 type Reach func(prefix string) error
 

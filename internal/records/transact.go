@@ -106,7 +106,7 @@ func (j *judge) weighAll(t *recantpb.TransactRequest) (*weighed, error) {
 			return nil, err
 		}
 		m.delta, j.delta, m.hasDelta = j.delta, m.delta, j.hasDelta
-		if m.head != 0 && !write.Overwrite && !write.Finding.GetLarge() {
+		if m.head != 0 && !write.Overwrite {
 			all.reads = append(all.reads, change.Ref{Key: write.Key, Version: m.head})
 		}
 	}

@@ -1,10 +1,12 @@
 # A reader that saves after a replay is found only by the next one
 
-Fixed, but for a reader that is itself a resolve. A replay creates a payout that a bad premium had kept from being written. An edit had looked for it just before, and saves "not paid" just after. Nothing was open. The same went for a peek, a scan or a read set, and for any record that the replay changed and the trace had not flagged. A transaction's get is checked, so it was safe.
+This is about release 0.5.0. A replay now [writes only open conflicts](../replay-only-conflicts.md), and the trace still honours that release's sways.
+
+A replay creates a payout that a bad premium had kept from being written. An edit had looked for it just before, and saves "not paid" just after. Nothing was open. The same went for a peek, a scan or a read set, and for any record that the replay changed and the trace had not flagged. A transaction's get is checked, so it was safe.
 
 ## The first two fixes
 
-It was worse in two ways. `replay/late.go` has both fixes.
+It was worse in two ways.
 
 - **No later replay found the reader,** since a replay began only from open conflicts. It now also begins from the links of the earlier replays' resolves, unless those have been undone. So it calls the functions of those sets again, and acts only on a set with a late reader. At first it acted on all, and a function that had been changed or left out then altered what was settled.
 - **A reader with no intent that committed during the replay was found, and then dropped.** Its set had been written, so no conflict was left to stay open. Its keys now get a flag: a resolve that keeps the value and declares a bad version, which the trace takes for a tainted repair. That is an ordinary conflict. A later replay passes through the flag if it can run the reader.
@@ -30,10 +32,9 @@ The version that the reader declares is clean to the trace, which has long passe
 
 ## What is left
 
-- A resolve is never a late reader, since it declares old versions as a matter of course. So a repair by hand that read the old value is not flagged. `replay.TestARepairThatIsALateReaderStaysOpen` is expected to fail.
+- A resolve is never a late reader, since it declares old versions as a matter of course. So a repair by hand that read the old value is not flagged.
 - It lists too much where it cannot tell: a lookup under the key's prefix, a read of a version that was right for a while, or a reader that saves after the replay was undone.
 - Sways are kept for ever. Each node holds a rollback's in memory, and each group reads all its own for every window of the watcher. With 50,000, three nodes used about 0.16 of a core more, in one run on busy cores.
 - By the code, a node remembers sways through a recovery that loses them. It may then flag a reader too many, until it restarts. That was not seen on real nodes.
-- A recovery that loses the announcing row leaves the old behaviour, until a replay writes sways again.
 
-Tests: `replay.TestAReaderThatCommitsAfterAReplayIsFlagged`, those of `replay/late_test.go`, and `sim.TestALateReaderIsTaintedAfterASplitAndUnderEachLeader`.
+Tests: those of `replay/late_test.go`, and `sim.TestALateReaderIsTaintedAfterASplitAndUnderEachLeader`.

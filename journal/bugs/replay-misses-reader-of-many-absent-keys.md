@@ -1,9 +1,8 @@
-# A replay can miss work that found many keys absent
+# A replay missed work that found many keys absent
 
-Open. An edit with no intent looks for hundreds of keys that have never existed, and saves what it found. A replay then creates one of them, and leaves nothing open.
-
-A write with no intent [stores only about 1 KiB of such reads](absences-refuse-old-programs.md), and none outside its token's prefixes. A read set holds as many, with or without an intent. A transaction's gets are all stored.
-
-Use a transaction, or a scan. A fix is to store the rest as one range that only a replay looks at, as an ordinary scan would be flagged for keys that it never read.
-
-Test: `replay.TestAReaderOfManyAbsentKeysIsFoundWhenAReplayCreatesOne`.
+- **Found by:** a tester (a model).
+- **Showed:** An edit had found 100 keys absent. A replay created the last, and left nothing open.
+- **Cause:** Past 1 KiB, or outside the token, such reads [were dropped](absences-refuse-old-programs.md).
+- **Fix:** From format 6 they are widened to at most eight prefixes, stored as scans with `as_of` 1. A read set marks the first and last key of each span, which earlier releases read as two keys. [The design](../replay-only-conflicts.md) has the reasons.
+- **Cost:** Those scans show in audits, and a search visits them. A replay doubts their writer for any key under the prefix.
+- **Test:** `replay.TestAReaderOfManyAbsentKeysIsFound`, `readset.TestEveryAbsenceIsKeptOrWidened`.

@@ -39,13 +39,13 @@ func (c Caller) reserveReadSets(writes []*recantpb.Write) error {
 }
 
 // prepareReads leaves all that a write declares in its Reads and Scans, and checks it. What came in a
-// read set is trusted no more than the rest.
-func (c Caller) prepareReads(w *recantpb.Write) error {
+// read set is trusted no more than the rest. The absences that do not fit go to left.
+func (c Caller) prepareReads(w *recantpb.Write, left *readset.LeftOut) error {
 	if err := checkCount("read sets", len(w.ReadSets), recantpb.MaxBatchItems); err != nil {
 		return err
 	}
 	outright := len(w.Reads)
-	if err := readset.Expand(w); err != nil {
+	if err := readset.Expand(w, left); err != nil {
 		return about("read_sets", err)
 	}
 	if err := checkEach("scans", w.Scans, recantpb.MaxBatchItems, c.checkScan); err != nil {
@@ -57,7 +57,7 @@ func (c Caller) prepareReads(w *recantpb.Write) error {
 			return err
 		}
 	}
-	readset.TrimAbsences(w, outright, c.claims.Covers)
+	left.Trim(w, outright, c.claims.Covers)
 	return cmp.Or(
 		checkEach("reads", w.Reads, recantpb.MaxReads, c.checkRef),
 		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),

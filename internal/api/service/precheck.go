@@ -35,7 +35,7 @@ func (g Grant) CheckWrite(w *recantpb.Write) error {
 		return forbiddenf("a write without resolves needs the writer role")
 	}
 	onPart := CheckPuts(w)
-	return cmp.Or(Caller{claims: g.claims}.prepareMember(w), onPart)
+	return cmp.Or(Caller{claims: g.claims}.prepareMember(w, new(readset.LeftOut)), onPart)
 }
 
 // CheckPuts refuses a put on a record of which the writes, between them, declare only a part. It also refuses one that

@@ -12,7 +12,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// Replay takes one turn of a replay. Its functions are shown the past, and may write records that have no conflict.
+// Replay takes one turn of a replay. Its functions are shown the past.
 func (s *Service) Replay(ctx context.Context, c Caller, req *recantpb.ReplayRequest) (*recantpb.ReplayResponse, error) {
 	return serve(ctx, s, c, rule{name: "replay", anyOf: resolvers, changes: true}, func() (*recantpb.ReplayResponse, error) {
 		if !c.claims.Has(auth.Auditor) || !req.DryRun && !c.claims.Has(auth.Writer) {
@@ -38,14 +38,13 @@ func (s *Service) Replay(ctx context.Context, c Caller, req *recantpb.ReplayRequ
 	})
 }
 
-// prepareResult returns what a function would have been refused, and compacts its values. The replay itself keeps to the token's prefixes.
+// prepareResult returns what a function would have been refused, and compacts its values. The replay itself keeps to the token's prefixes, and limits the counts.
 func prepareResult(r *recantpb.ReplayResult) error {
 	checkOwn := func(key string) error {
 		return cmp.Or(checkKey(key), require(!recantpb.IsSystemKey(key), "a replay takes no system records"))
 	}
 	err := cmp.Or(
-		checkEach("keys", r.NeedsKeys, recantpb.MaxReads, checkOwn), checkCount("saves", len(r.Saves), recantpb.MaxUnitKeys),
-		recantpb.CheckText("the failure", r.Failure, recantpb.MaxReasonBytes))
+		checkEach("keys", r.NeedsKeys, len(r.NeedsKeys), checkOwn), recantpb.CheckText("the failure", r.Failure, recantpb.MaxReasonBytes))
 	if q := r.NeedsList; q != nil {
 		err = cmp.Or(err, Caller{claims: &auth.Claims{}}.checkRange(q.Prefix, q.After, q.Through), require(!recantpb.IsSystemKey(q.Prefix), "a replay takes no system records"))
 	}

@@ -61,7 +61,8 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		}
 		refusal := s.shareIntent(t)
 		if refusal == nil {
-			newest[i], refusal = c.prepareTransaction(t, s.mostWrites(t), func(open []readset.Doubt) { doubts = doubts.with(i, open) })
+			var left readset.LeftOut
+			newest[i], refusal = c.prepareTransaction(t, s.mostWrites(t), &left, func(open []readset.Doubt) { doubts = doubts.with(i, open) })
 		}
 		if refusal != nil {
 			refusals.refuseIf(i, refusal)
@@ -115,7 +116,7 @@ func (s *Service) admitTransactions(ctx context.Context, c Caller, req *recantpb
 
 // prepareTransaction does to each write what prepare does, and gives it the transaction's run and reason. What one write
 // declares, all do: each gets all the scans, and t.Reads all the reads. It returns the newest version among those.
-func (c Caller) prepareTransaction(t *recantpb.TransactRequest, mostWrites int, leaveOpen func([]readset.Doubt)) (newest hlc.Timestamp, _ error) {
+func (c Caller) prepareTransaction(t *recantpb.TransactRequest, mostWrites int, left *readset.LeftOut, leaveOpen func([]readset.Doubt)) (newest hlc.Timestamp, _ error) {
 	shared := recantpb.Write{Reads: t.Reads, Scans: t.Scans, ReadSets: t.ReadSets}
 	if err := cmp.Or(
 		require(t.Items() > 0, "a transaction needs a write or a check"),
@@ -130,20 +131,20 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest, mostWrites int, 
 	}
 	doubts, onPart := readset.CheckPuts(append(slices.Clip(t.Writes), &shared)...)
 	leaveOpen(doubts)
-	if err := cmp.Or(c.prepareReads(&shared), onPart); err != nil {
+	if err := cmp.Or(c.prepareReads(&shared, left), onPart); err != nil {
 		return 0, err
 	}
 	unchecked := 0
 	for i, w := range t.Writes {
 		w.Run, w.Reason = cmp.Or(w.Run, t.Run), cmp.Or(w.Reason, t.Reason)
 		if err := cmp.Or(
-			c.prepareMember(w),
+			c.prepareMember(w, left),
 			require(!w.IfPrevious && w.Turn == 0 && len(w.IdempotencyKey) == 0, "a write in a transaction takes no if_previous, turn or idempotency key of its own"),
 			require(!slices.ContainsFunc(t.Writes[:i], func(earlier *recantpb.Write) bool { return earlier.Key == w.Key }), "a transaction may write a key only once"),
 		); err != nil {
 			return 0, forKey(w.Key, err)
 		}
-		if err := c.shareReads(w, &shared, &unchecked, i == len(t.Writes)-1); err != nil {
+		if err := c.shareReads(w, &shared, left, &unchecked, i == len(t.Writes)-1); err != nil {
 			return 0, forKey(w.Key, about("with the rest of its transaction", err))
 		}
 	}
@@ -164,13 +165,13 @@ func (c Caller) prepareTransaction(t *recantpb.TransactRequest, mostWrites int, 
 
 // shareReads adds what a write declares to what its transaction does, and holds the whole to the limits of one write.
 // It looks at the whole only now and then, so that the work follows the request's size.
-func (c Caller) shareReads(w, shared *recantpb.Write, unchecked *int, last bool) error {
+func (c Caller) shareReads(w, shared *recantpb.Write, left *readset.LeftOut, unchecked *int, last bool) error {
 	shared.Reads, shared.Scans = append(shared.Reads, w.Reads...), append(shared.Scans, w.Scans...)
 	if *unchecked += len(w.Reads) + len(w.Scans); *unchecked == 0 || *unchecked < recantpb.MaxReads && !last {
 		return nil
 	}
 	shared.Reads, *unchecked = change.RefProtos(change.SortRefs(change.AppendRefs(nil, shared.Reads))), 0
-	return c.prepareReads(shared)
+	return c.prepareReads(shared, left)
 }
 
 // forKey leaves out a key that could not be sent back.

@@ -35,7 +35,8 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			if w.GetIfClean() {
 				clean = clean.with(i, &recantpb.TransactRequest{Writes: []*recantpb.Write{w}})
 			}
-			open, refusal := c.prepare(w)
+			var left readset.LeftOut
+			open, refusal := c.prepare(w, &left)
 			refusal = cmp.Or(refusal, s.prepareIntent(w.GetIntent()))
 			if doubts = doubts.with(i, open); refusal != nil {
 				b.refuseIf(i, refusal)
@@ -120,13 +121,13 @@ func checkBatch(writes []*recantpb.Write) error {
 }
 
 // prepare checks a write, expands its read sets, names its actor and compacts its value.
-func (c Caller) prepare(w *recantpb.Write) ([]readset.Doubt, error) {
+func (c Caller) prepare(w *recantpb.Write, left *readset.LeftOut) ([]readset.Doubt, error) {
 	doubts, onPart := readset.CheckPuts(w)
-	return doubts, cmp.Or(c.prepareMember(w), onPart)
+	return doubts, cmp.Or(c.prepareMember(w, left), onPart)
 }
 
 // prepareMember is prepare, less what a transaction checks of all its writes together.
-func (c Caller) prepareMember(w *recantpb.Write) error {
+func (c Caller) prepareMember(w *recantpb.Write, left *readset.LeftOut) error {
 	if w == nil {
 		return recantpb.Invalidf("the write is malformed")
 	}
@@ -135,7 +136,7 @@ func (c Caller) prepareMember(w *recantpb.Write) error {
 	}
 	err := cmp.Or(
 		c.checkKey(w.Key), c.checkActingFor(w.Actor), c.checkResolves(w), checkOp(w),
-		c.prepareReads(w),
+		c.prepareReads(w, left),
 		recantpb.CheckText("the run", w.Run, recantpb.MaxNameBytes), checkReason(w.Reason), checkIdempotencyKey(len(w.IdempotencyKey)),
 	)
 	if err != nil {

@@ -105,18 +105,25 @@ func describe(t reflect.Type) string {
 // readList calls item for each element of the next value, a list or null. It stops at the first
 // element past the limit, so a long list of tiny items cannot take far more memory than its text.
 func readList(dec *jsontext.Decoder, item func() error) error {
+	return readCounted(dec, func() (bool, error) { return true, item() })
+}
+
+// readCounted is readList where item says which elements count toward the limit.
+func readCounted(dec *jsontext.Decoder, item func() (counts bool, _ error)) error {
 	switch first, err := dec.ReadToken(); {
 	case err != nil || first.Kind() == 'n':
 		return err
 	case first.Kind() != '[':
 		return recantpb.Invalidf("expected a list")
 	}
-	for n := 0; dec.PeekKind() != ']'; n++ {
+	for n := 0; dec.PeekKind() != ']'; {
 		if n == recantpb.MaxBatchItems {
 			return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "a list holds at most %d items", n)
 		}
-		if err := item(); err != nil {
+		if counts, err := item(); err != nil {
 			return err
+		} else if counts {
+			n++
 		}
 	}
 	_, err := dec.ReadToken()

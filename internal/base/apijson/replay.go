@@ -33,16 +33,12 @@ func (s *replaySaves) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 		if err := json.UnmarshalDecode(dec, &form); err != nil {
 			return err
 		}
-		*s = append(*s, &recantpb.ReplaySave{Key: form.Key, Value: form.Value, Patch: form.Patch, Creates: form.Creates})
-		return require(form.Key != "", "each save needs a key") // as for reads
-	})
-}
-
-func require(ok bool, otherwise string) error {
-	if ok {
+		// One with no key fails its step, so no more are kept: a turn could hold ten million empty objects.
+		if n := len(*s); n == 0 || (*s)[n-1].Key != "" {
+			*s = append(*s, &recantpb.ReplaySave{Key: form.Key, Value: form.Value, Patch: form.Patch, Creates: form.Creates})
+		}
 		return nil
-	}
-	return recantpb.Invalidf("%s", otherwise)
+	})
 }
 
 type replayKeys []string

@@ -30,17 +30,17 @@ type write struct {
 type reads []*recantpb.Ref
 
 func (r *reads) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	return readList(dec, func() error {
+	return readCounted(dec, func() (bool, error) {
 		var read ref
 		if err := json.UnmarshalDecode(dec, &read); err != nil {
-			return err
+			return false, err
 		}
 		// Checked this early because a batch could hold ten million empty objects.
 		if read.Version == 0 {
-			return recantpb.Invalidf("each read needs a key and a version")
+			return false, recantpb.Invalidf("each read needs a key and a version")
 		}
 		*r = append(*r, read.proto())
-		return nil
+		return read.Version != recantpb.NeverExisted, nil // any number of absences can be widened
 	})
 }
 

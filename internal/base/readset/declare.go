@@ -17,7 +17,7 @@ type ref struct {
 
 // Expand moves what a write's read sets stand for into its Reads and Scans, and leaves out the
 // versions that it declares already. It gives up once those are past the limit.
-func Expand(w *recantpb.Write) error {
+func Expand(w *recantpb.Write, left *LeftOut) error {
 	if len(w.ReadSets) == 0 {
 		return nil
 	}
@@ -35,13 +35,13 @@ func Expand(w *recantpb.Write) error {
 		if err != nil {
 			return err
 		}
-		if set.Scan != nil {
+		if *left = append(*left, set.Absent...); set.Scan != nil {
 			w.Scans = append(w.Scans, set.Scan)
 		}
 		for _, read := range set.Refs {
 			if r := (ref{read.Key, read.Version}); !declared[r] {
 				w.Reads, declared[r] = append(w.Reads, read), true
-				if !isAbsence(read) {
+				if !IsAbsence(read) {
 					versions++
 				}
 			}

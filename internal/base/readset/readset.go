@@ -34,15 +34,15 @@ const maxRefs = recantpb.MaxReads + 1
 
 var (
 	encoding     = base64.RawURLEncoding.Strict()
-	maxTextBytes = encoding.EncodedLen(headerBytes + (maxRefs+1)*(protowire.SizeBytes(recantpb.MaxKeyBytes)+int(conflicted)+protowire.SizeFixed64()))
+	maxTextBytes = encoding.EncodedLen(headerBytes + (maxRefs+3)*(protowire.SizeBytes(recantpb.MaxKeyBytes)+int(conflicted)+protowire.SizeFixed64()))
 
 	errDamaged = recantpb.Invalidf("a read set is damaged; send the read_set of a reply back unchanged")
 	errTooMany = recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE,
 		"the write declares more than %d reads, which is the limit; a scan of any length counts as one", recantpb.MaxReads)
 )
 
-// OfRecords returns the set for some records. A key that has never existed is in it as recantpb.NeverExisted while there is room, and
-// one that could not be read is not. A record that came with only some fields, or none, is marked so.
+// OfRecords returns the set for some records. A key that has never existed is in it as recantpb.NeverExisted while there is room, or else
+// is within a span. One that could not be read is not in it. A record that came with only some fields, or none, is marked so.
 func OfRecords(records []*recantpb.Record) string {
 	var seen map[ref]bool // only where repeats could make the difference
 	if len(records) > maxRefs {
@@ -52,10 +52,10 @@ func OfRecords(records []*recantpb.Record) string {
 	if i := slices.IndexFunc(records, hasConflict); i >= 0 && records[i].Version != 0 {
 		b = protowire.AppendFixed64(appendMarked(b, records[i].Key, conflicted), records[i].Version)
 	}
-	room := roomAmong(records)
+	fit, spans := fitAbsences(records)
 	for _, r := range records {
 		read := ref{r.Key, max(r.Version, recantpb.NeverExisted)}
-		if seen[read] || r.Version == 0 && (!isAbsent(r) || !room.take(r.Key)) {
+		if seen[read] || r.Version == 0 && (!isAbsent(r) || !fit[r.Key]) {
 			continue
 		}
 		if seen != nil {
@@ -64,6 +64,11 @@ func OfRecords(records []*recantpb.Record) string {
 			}
 		}
 		b = protowire.AppendFixed64(appendMarked(b, r.Key, shownOf(r)), read.version)
+	}
+	for _, span := range spans {
+		for _, key := range span {
+			b = protowire.AppendFixed64(appendMarked(b, key, spanning), recantpb.NeverExisted)
+		}
 	}
 	return finish(b)
 }
@@ -79,6 +84,8 @@ const (
 	// conflicted is no extent. A set of records that showed open_conflicts begins with one more entry for such a
 	// record, marked so. A page's has its lower bound marked. Earlier releases read both as they would without.
 	conflicted
+	// spanning marks the first and the last of some absent keys, at a set's end. Earlier releases read those two alone.
+	spanning
 )
 
 func hasConflict(r *recantpb.Record) bool { return len(r.OpenConflicts) > 0 }
@@ -150,6 +157,8 @@ func finish(b []byte) string {
 type Set struct {
 	Refs []*recantpb.Ref
 	Scan *recantpb.ScanRange
+	// Absent begin the keys that were absent, and for which Refs had no room.
+	Absent []string
 	// Shown has the keys of those Refs, or the prefix of the Scan, whose records did not come whole.
 	Shown map[string]Shown
 	// Conflicted says that some record came with open_conflicts.
@@ -169,15 +178,19 @@ func Decode(text string) (Set, error) {
 	f := fields{rest: b[headerBytes:]}
 	switch kind := b[checksumBytes]; kind {
 	case kindRefs:
-		if set.Conflicted = f.nextIsConflicted(); set.Conflicted {
+		if set.Conflicted = f.nextMark() == conflicted; set.Conflicted {
 			_, _ = f.text(), f.version()
 		}
-		for len(f.rest) > 0 && len(set.Refs) < maxRefs {
+		for len(f.rest) > 0 && len(set.Refs) < maxRefs && f.nextMark() != spanning {
 			set.Refs = append(set.Refs, &recantpb.Ref{Key: f.marked(), Version: f.version()})
+		}
+		for len(set.Absent) < maxSpans && f.nextMark() == spanning {
+			first, last := &recantpb.Ref{Key: f.text(), Version: f.version()}, &recantpb.Ref{Key: f.text(), Version: f.version()}
+			set.Refs, set.Absent = append(set.Refs, first, last), append(set.Absent, CommonPrefix(first.Key, last.Key))
 		}
 	case kindScan, kindLookup:
 		prefix := f.marked()
-		set.Conflicted = f.nextIsConflicted()
+		set.Conflicted = f.nextMark() == conflicted
 		set.Scan = &recantpb.ScanRange{Prefix: prefix, After: f.text(), Through: f.text(), AsOf: f.version()}
 		if s := set.Scan; kind == kindLookup {
 			s.Field, s.Equals, s.From, s.To = f.text(), []byte(f.text()), []byte(f.text()), []byte(f.text())
@@ -207,9 +220,9 @@ func (f *fields) text() string {
 	return text
 }
 
-func (f *fields) nextIsConflicted() bool {
+func (f *fields) nextMark() Shown {
 	length, size := protowire.ConsumeVarint(f.rest)
-	return size-protowire.SizeVarint(length) == int(conflicted)
+	return Shown(size - protowire.SizeVarint(length))
 }
 
 // marked reverses appendMarked.

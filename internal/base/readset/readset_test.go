@@ -30,7 +30,7 @@ func TestExpand(t *testing.T) {
 		Key: "own", IfVersion: 3, Reads: []*pb.Ref{{Key: "a", Version: 1}, {Key: "a", Version: 2}, {Key: "never", Version: pb.NeverExisted}, {Key: "own", Version: 2}},
 		Scans: []*pb.ScanRange{{Prefix: "é/", After: "é/1", Through: "é/\x00", AsOf: 9}},
 	}
-	if err := Expand(w); err != nil || !proto.Equal(w, want) {
+	if err := Expand(w, new(LeftOut)); err != nil || !proto.Equal(w, want) {
 		t.Errorf("got %v, %v; want %v", w, err, want)
 	}
 }
@@ -48,7 +48,7 @@ func TestTooManyReadsAreRefusedWhole(t *testing.T) {
 		"one more in another set":    {&pb.Write{ReadSets: []string{OfRecords(most[1:]), OfRecords(most[:1])}}, pb.Code_CODE_TOO_LARGE},
 		"the largest snapshot":       {&pb.Write{ReadSets: []string{OfRecords(records(pb.MaxBatchItems))}}, pb.Code_CODE_TOO_LARGE},
 	} {
-		if err := Expand(c.write); pb.CodeOf(err) != c.want || err == nil && len(c.write.Reads) != pb.MaxReads {
+		if err := Expand(c.write, new(LeftOut)); pb.CodeOf(err) != c.want || err == nil && len(c.write.Reads) != pb.MaxReads {
 			t.Errorf("%s: %d reads, and the error %v", name, len(c.write.Reads), err)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sort"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,22 +18,44 @@ import (
 // A function may come to read so many keys and lists beside those that it declared.
 const mostNeededKeys, mostNeededLists = recantpb.MaxReads, 100
 
+var hiddenArgs = &obstacle{"forbidden", "it depends on work with arguments, which may tell of other records, and are shown to no token that has prefixes"}
+
+var tooManyNew = &obstacle{"too_large", "its function read over 1,000 keys or 100 scans that it had not read the first time, or saved over 1,000 keys"}
+
 // memo is what is known of one step's function.
 type memo struct {
 	// keys and lists are what it has been found to need.
 	keys  []string
 	lists []*recantpb.ReplayRange
-	// result is what it made of the call with that hash.
-	hash   uint64
-	result *recantpb.ReplayResult
+	// result is what it made of the call with that hash, and is nil if it asked for too much.
+	hash     uint64
+	result   *recantpb.ReplayResult
+	tooLarge bool
+}
+
+// memos spare later batches from calling the same functions.
+type memos struct {
+	of    map[stepID]*memo
+	bytes int
+}
+
+// forgetPast drops them all if they take more than some bytes.
+func (m *memos) forgetPast(bytes int) {
+	if m.of == nil || m.bytes > bytes {
+		*m = memos{of: map[stepID]*memo{}}
+	}
 }
 
 // rerun applies what the step's function makes of its good inputs. It reports false if that must be asked first.
 func (e *evaluation) rerun() bool {
-	s, m := e.step, e.memos[e.stepID]
+	s, m := e.step, e.memos.of[e.stepID]
+	if args := string(s.first.Intent.Args); len(e.by.Prefixes) > 0 && args != "" && args != "null" {
+		e.failure = hiddenArgs
+		return true
+	}
 	if m == nil {
 		m = &memo{}
-		e.memos[s.stepID] = m
+		e.memos.of[s.stepID], e.memos.bytes = m, e.memos.bytes+changeBytes
 	}
 	call := e.callOf(m)
 	if e.waits() || e.failure != nil {
@@ -43,10 +65,18 @@ func (e *evaluation) rerun() bool {
 	switch hash := xxhash.Sum64(text); {
 	case len(text) > mostAnswerBytes:
 		e.failure = tooMuch
-	case m.result == nil || m.hash != hash:
-		m.hash, m.result, s.call, e.calls = hash, nil, call, append(e.calls, s)
+	case m.hash == hash && m.tooLarge:
+		e.failure = tooManyNew
+	case m.hash != hash || m.result == nil:
+		if e.isFull() {
+			e.failure = tooMuch
+			break
+		}
+		m.hash, m.result, m.tooLarge = hash, nil, false
+		s.call, e.calls, e.callBytes = call, append(e.calls, s), e.callBytes+len(text)
 		return false
 	case m.result.NoFunction:
+		e.lacksFunction = true
 		e.failure = obstaclef("no_function", "%s has the intent %q, and no function of that name was given", s, s.first.Intent.Name)
 	case m.result.Failure != "":
 		e.failure = e.failed(m.result.Failure)
@@ -61,6 +91,7 @@ func (s *step) failed(why string) *obstacle {
 }
 
 // callOf gives the function the keys that it wrote, then those that it read, and then what else it has needed.
+// All are as of one moment, just before the commit: nothing checks a rerun's reads, so it must see what its saves replace.
 func (e *evaluation) callOf(m *memo) *recantpb.ReplayCall {
 	s := e.step
 	call := &recantpb.ReplayCall{Intent: s.first.Intent}
@@ -73,12 +104,16 @@ func (e *evaluation) callOf(m *memo) *recantpb.ReplayCall {
 	}
 	for i, read := range s.declared {
 		if newest := i+1 == len(s.declared) || s.declared[i+1].line != read.line; newest && !slices.Contains(s.keys, read.line) {
-			give(read.line, e.good(read.line, s.readMoment(read), &e.delay))
+			v := e.good(read.line, s.commit-1, &e.delay)
+			if max(read.actual(s.commit-1).GetVersion(), recantpb.NeverExisted) != read.version || v.unknown != nil {
+				v = e.undeclared(read.line)
+			}
+			give(read.line, v)
 		}
 	}
 	for _, key := range m.keys {
 		l := e.line(key)
-		give(l, e.undeclared(l, s.commit-1))
+		give(l, e.undeclared(l))
 	}
 	for i, asked := range m.lists {
 		if i == len(s.lists) {
@@ -90,24 +125,28 @@ func (e *evaluation) callOf(m *memo) *recantpb.ReplayCall {
 	return call
 }
 
-// undeclared is input for what the step did not read the first time. The resolve declares it, so that other rollbacks and later strays find it.
-func (e *evaluation) undeclared(l *line, moment uint64) value {
-	v := e.input(l, moment)
+// undeclared is input for what the step did not read the first time. The resolve declares it, so that other rollbacks find it.
+func (e *evaluation) undeclared(l *line) value {
+	v := e.input(l, e.commit-1)
 	e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(max(v.source, recantpb.NeverExisted))})
-	if e.noteOrigin(v, true); v.by != nil {
-		e.sources = append(e.sources, change.Ref{Key: l.key, Version: recantpb.NeverExisted})
-	}
+	e.noteOrigin(v, true)
 	return v
+}
+
+// hasPageOfCalls says when to stop making them, as each holds all that its function is shown.
+func (g *graph) hasPageOfCalls() bool {
+	return len(g.calls) >= g.pace.calls || g.callBytes > recantpb.MaxPageBytes
 }
 
 // nextCalls takes a page of the calls.
 func (g *graph) nextCalls() (calls []*recantpb.ReplayCall) {
-	for size := 0; len(g.calls) > 0 && len(calls) < recantpb.MaxPageRows; g.calls = g.calls[1:] {
+	for size := 0; len(g.calls) > 0 && len(calls) < g.pace.calls; g.calls = g.calls[1:] {
 		s := g.calls[0]
-		if size += s.call.SizeVT(); size > recantpb.MaxPageBytes && len(calls) > 0 {
+		bytes := s.call.SizeVT()
+		if size += bytes; size > recantpb.MaxPageBytes && len(calls) > 0 {
 			break
 		}
-		calls, g.called, s.call = append(calls, s.call), append(g.called, s), nil
+		calls, g.called, g.callBytes, s.call = append(calls, s.call), append(g.called, s), g.callBytes-bytes, nil
 	}
 	return calls
 }
@@ -117,17 +156,25 @@ func (g *graph) take(results []*recantpb.ReplayResult) error {
 	if len(results) > len(g.called) || len(results) == 0 && len(g.called) > 0 {
 		return recantpb.Invalidf("the last reply had %d calls, and this has %d results", len(g.called), len(results))
 	}
+	g.pace.note(len(g.called), len(results), time.Since(g.rested))
 	for i, result := range results {
-		m := g.memos[g.called[i].stepID]
-		if m.keys = append(m.keys, result.NeedsKeys...); result.NeedsList != nil {
+		m, lists := g.memos.of[g.called[i].stepID], 0
+		if result.NeedsList != nil {
+			lists++
+		}
+		switch {
+		case len(m.keys)+len(result.NeedsKeys) > mostNeededKeys || len(m.lists)+lists > mostNeededLists || len(result.Saves) > recantpb.MaxUnitKeys:
+			m.tooLarge = true
+			continue
+		case result.NoFunction || len(result.NeedsKeys)+lists == 0:
+			m.result = result
+		case lists > 0:
 			m.lists = append(m.lists, result.NeedsList)
+			fallthrough
+		default:
+			m.keys = append(m.keys, result.NeedsKeys...)
 		}
-		if len(m.keys) > mostNeededKeys || len(m.lists) > mostNeededLists {
-			m.keys, m.lists = m.keys[:len(m.keys)-len(result.NeedsKeys)], m.lists[:min(len(m.lists), mostNeededLists)]
-			m.result = &recantpb.ReplayResult{Failure: "it read over 1,000 keys or 100 scans that it had not read the first time"}
-		} else if result.NoFunction || len(result.NeedsKeys) == 0 && result.NeedsList == nil {
-			m.result, g.bytes = result, g.bytes+result.SizeVT()
-		}
+		g.memos.bytes += result.SizeVT() + rowBytes*(len(result.NeedsKeys)+len(result.Saves))
 	}
 	g.ready, g.called = append(g.ready, g.called...), nil
 	return nil
@@ -139,18 +186,18 @@ func (e *evaluation) apply(saves []*recantpb.ReplaySave) {
 	lines := slices.Clone(s.keys)
 	for _, save := range saves {
 		if l := e.line(save.Key); !slices.Contains(lines, l) {
-			lines, e.delay.load = append(lines, l), !e.reach(l, s.commit-1) || e.delay.load
+			lines = append(lines, l)
 		}
 	}
-	if e.delay.load {
-		return
-	}
-	before, after := make([]value, len(lines)), make([][]byte, len(lines))
+	before, after := make([][]byte, len(lines)), make([][]byte, len(lines))
 	for i, l := range lines {
-		before[i] = e.input(l, s.commit-1)
-		after[i] = before[i].json
+		if i < len(s.keys) {
+			before[i] = e.good(l, s.commit-1, &e.delay).json
+		} else {
+			before[i] = e.undeclared(l).json
+		}
 	}
-	if e.waits() || e.failure != nil {
+	if copy(after, before); e.waits() || e.failure != nil {
 		return
 	}
 	for _, save := range saves {
@@ -159,13 +206,19 @@ func (e *evaluation) apply(saves []*recantpb.ReplaySave) {
 		if after[i], refusal = saved(after[i], save); refusal != "" {
 			e.failure = s.failed(save.Key + refusal)
 			return
+		} else if len(save.Patch) > 0 {
+			s.bytes += cap(after[i])
+		}
+		if s.bytes > recantpb.MaxUnitBytes {
+			e.failure = tooMany
+			return
 		}
 	}
 	for i, l := range lines {
 		if i < len(s.keys) {
 			e.put(l, after[i])
-		} else if !bytes.Equal(after[i], before[i].json) {
-			e.stray(l, value{json: after[i], source: before[i].source, by: s, stray: true, swayed: true})
+		} else if !bytes.Equal(after[i], before[i]) {
+			e.upset(l, "also changed")
 		}
 	}
 }
@@ -186,32 +239,4 @@ func saved(old []byte, save *recantpb.ReplaySave) (_ []byte, refusal string) {
 		return nil, " would be too large"
 	}
 	return patched, ""
-}
-
-// stray notes a write of a key that the step did not write the first time.
-func (e *evaluation) stray(l *line, v value) {
-	s := e.step
-	if slices.ContainsFunc(s.keys, s.wasUndone) { // that undo would have taken this back too
-		e.failure = otherRollback
-		return
-	}
-	e.outputs = append(e.outputs, output{l, v})
-	n := sort.Search(len(l.strays), func(i int) bool { return l.strays[i].commit >= s.commit })
-	for i := n; i < len(l.strays) && l.strays[i].commit == s.commit; i++ {
-		if l.strays[i] == s {
-			return
-		}
-	}
-	l.strays, e.outdated = slices.Insert(l.strays, n, s), true
-}
-
-// wasUndone reports whether a revert has taken back the step's change of a key.
-func (s *step) wasUndone(l *line) bool {
-	n := l.upTo(s.commit)
-	for _, e := range l.changes[n:] {
-		if e.Op == recantpb.Op_OP_REVERT && e.Restores < l.changes[n-1].Version {
-			return true
-		}
-	}
-	return false
 }

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,10 +14,11 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A batch holds mostBytes of history, in which each change counts changeBytes beside its own.
+// A batch holds mostBytes: its history, and what its functions are shown and save. Once decoded, each change takes
+// about changeBytes beside its own, and each read or row rowBytes.
 const (
-	mostBytes, changeBytes = 256 << 20, 512
-	mostChanges            = mostBytes / changeBytes
+	mostBytes, changeBytes, rowBytes = 256 << 20, 512, 128
+	mostChanges                      = mostBytes / changeBytes
 )
 
 // obstacle is why a value is not known, or a set is left open. It names no key outside the caller's prefixes.
@@ -30,11 +30,11 @@ func obstaclef(code, format string, args ...any) *obstacle {
 
 var (
 	outside       = &obstacle{"forbidden", "it depends on, or bears on, a record outside the token's prefixes"}
-	tooMuch       = &obstacle{"too_large", "it depends on more history than a replay can hold, which is 256 MiB, or 24 MiB of one record or one scan"}
+	tooMuch       = &obstacle{"too_large", "it needs more than a replay can hold, which is 256 MiB of history and saves, or 24 MiB of one record or one scan"}
 	otherRollback = &obstacle{"other_rollback", "it depends on work that an undo or a resolve has taken back or decided on"}
 )
 
-// graph is one batch: some conflicts, all that they depend on, and all that they sway. Moments and versions are plain numbers here.
+// graph is one batch: some conflicts, and all that they depend on. Moments and versions are plain numbers here.
 type graph struct {
 	*session
 	scope *rollbackpb.Scope
@@ -46,13 +46,14 @@ type graph struct {
 	order []*step
 	bytes int
 	wants
+	// heeded has no doubts during a survey, whose findings must not depend on the order of its batches. edition is theirs when the steps began.
+	heeded  *doubts
+	edition int
 
 	// A step is done, or else is in ready, stalled (for a load), calls, called, or another step's waiters.
 	ready, stalled, calls, called []*step
-	// outdated says that a step that is done may have missed a stray.
-	outdated, finished bool
-	// abandoned are the sets that are to be flagged.
-	abandoned []*set
+	callBytes                     int
+	finished, overflowed          bool
 }
 
 // line is what is known of one key.
@@ -64,32 +65,26 @@ type line struct {
 	// base is nil unless the key's changes are known. at has its versions at earlier moments.
 	base    *pb.Entry
 	changes []*pb.Entry
-	at      map[uint64]*pb.Entry
+	at      []tenancy
 	onset   uint64
-	// replayedAt is when a replay last settled the key, unless that has been undone.
-	replayedAt uint64
-	// strays have written the key in some run, and did not the first time. They ascend.
-	strays []*step
-	// links are the keys that its resolves name, which must be loaded with it.
-	links []string
-
-	// woken has the commit times of the changes that may be swayed. watchedAfter is the moment since which readers have been looked up.
-	woken        []uint64
-	watchedAfter uint64
-	readers      []*line
+	// overruled is the last version by which another rollback has decided on the key, or zero.
+	overruled uint64
 	membership
+}
+
+// tenancy is a version, and some moments through all of which its key had it.
+type tenancy struct {
+	*pb.Entry
+	from, through uint64
 }
 
 // value is what a key holds at some moment without the targets.
 type value struct {
 	json    []byte
 	unknown *obstacle
-	// swayed says that it follows from a stray.
-	swayed bool
-	// source is the last good version that it comes from, and by the last of any steps that lie between. With stray, it is that step's stray.
+	// source is the last good version that it comes from, and by the last of any steps that lie between.
 	source uint64
 	by     *step
-	stray  bool
 	// detached says that no chain of reads leads from the version that was really there to the source.
 	detached bool
 }
@@ -98,6 +93,9 @@ func stored(e *pb.Entry) value { return value{json: e.Value, source: e.Version} 
 
 func newGraph(x *session, scope *rollbackpb.Scope, seeds []string) *graph {
 	g := &graph{session: x, scope: scope, seeds: seeds, keys: make(map[string]*line, len(seeds)), steps: map[stepID]*step{}, wants: newWants()}
+	if g.heeded = newDoubts(); x.surveyed {
+		g.heeded, g.edition = x.doubts, x.doubts.edition
+	}
 	for _, key := range seeds {
 		g.line(key)
 	}
@@ -131,14 +129,22 @@ func (l *line) after(version uint64) int {
 	return sort.Search(len(l.changes), func(i int) bool { return l.changes[i].Version > version })
 }
 
+// entry returns the key's version after so many of its changes.
+func (l *line) entry(n int) *pb.Entry {
+	if n == 0 {
+		return l.base
+	}
+	return l.changes[n-1]
+}
+
 // actual returns the version that the key really had at a moment, if that has been loaded.
 func (l *line) actual(moment uint64) *pb.Entry {
-	if !l.covers(moment) {
-		return l.at[moment]
-	} else if n := l.upTo(moment); n > 0 {
-		return l.changes[n-1]
+	if l.covers(moment) {
+		return l.entry(l.upTo(moment))
+	} else if n := sort.Search(len(l.at), func(i int) bool { return l.at[i].through >= moment }); n < len(l.at) && l.at[n].from <= moment {
+		return l.at[n].Entry
 	}
-	return l.base
+	return nil
 }
 
 // delay is what a step must wait for: a load, or the latest of some earlier steps.
@@ -157,95 +163,63 @@ func (d *delay) waitFor(s *step) {
 
 // good returns a key's value at a moment. It means nothing if d has grown.
 func (g *graph) good(l *line, moment uint64, d *delay) value {
-	switch {
-	case l.obstacle != nil:
-		return value{unknown: l.obstacle}
+	switch why := cmp.Or(l.obstacle, g.heeded.keys[l.key].at(moment)); {
+	case why != nil:
+		return value{unknown: why}
 	case l.covers(moment):
-	case l.asked && l.at[moment] != nil:
-		return stored(l.at[moment])
+	case l.asked && l.actual(moment) != nil:
+		return stored(l.actual(moment))
 	default:
 		g.askAt(l, moment)
 		d.load = true
 		return value{}
 	}
 	detached := false
-	for n := l.upTo(moment); ; n-- {
-		e := l.base
-		if n > 0 {
-			e = l.changes[n-1]
-		}
-		v, found := l.strayed(e.Commit, moment, d)
-		switch {
-		case found:
-		case n == 0:
+	for n := l.upTo(moment); ; {
+		var v value
+		switch e := l.entry(n); {
+		case !e.Tainted && !e.Target: // no step may contradict it
 			v = stored(e)
-		case e.Target && e.Op >= recantpb.Op_OP_REVERT:
+		case e.Version <= l.overruled || e.Op == recantpb.Op_OP_RESOLVE || e.Target && e.Op == recantpb.Op_OP_REVERT:
 			v = value{unknown: otherRollback}
-		case e.Target || e.Own && e.Op == recantpb.Op_OP_REVERT:
-			detached, moment = detached || e.Overwrite, e.Commit-1
+		case e.Target || e.Own:
+			detached, n = detached || e.Overwrite, n-1
+			continue
+		case e.Op == recantpb.Op_OP_REVERT: // it has undone this rollback's resolves
+			n = l.after(e.Restores)
 			continue
 		default:
-			v = g.goodAfter(l, e, d)
+			s := g.steps[idOf(l, e)]
+			if !s.done {
+				d.waitFor(s)
+			}
+			v = s.valueOf(l)
 		}
 		v.detached = v.detached || detached
 		return v
 	}
 }
 
-// strayed returns the last value that a stray has written within a span of moments.
-func (l *line) strayed(from, through uint64, d *delay) (value, bool) {
-	for n := sort.Search(len(l.strays), func(i int) bool { return l.strays[i].commit > through }); n > 0 && l.strays[n-1].commit >= from; n-- {
-		s := l.strays[n-1]
-		if !s.done {
-			d.waitFor(s)
-			return value{}, true
-		} else if v, wrote := s.valueOf(l); wrote {
-			return v, true
+// lastOverruled returns the last of the changes that is another rollback's revert or resolve. One that only undoes this one's resolves does not count.
+func (l *line) lastOverruled() (version uint64) {
+	built := l.base.Version // the last change that is neither such a resolve nor such an undo
+	for _, e := range l.changes {
+		switch {
+		case e.Own && e.Op == recantpb.Op_OP_RESOLVE, !e.Own && e.Op == recantpb.Op_OP_REVERT && e.Restores >= built:
+			continue
+		case !e.Own && !e.Target && e.Op >= recantpb.Op_OP_REVERT:
+			version = e.Version
 		}
+		built = e.Version
 	}
-	return value{}, false
+	return version
 }
-
-// goodAfter returns the value after a change that is neither a target nor this rollback's revert.
-func (g *graph) goodAfter(l *line, e *pb.Entry, d *delay) value {
-	switch {
-	case e.Op == recantpb.Op_OP_REVERT: // it goes back to just before the first change that it undid
-		first := l.changes[l.after(e.Restores)]
-		if _, found := l.strayed(first.Commit, e.Commit, d); found {
-			return value{unknown: otherRollback, swayed: true}
-		} else if e.Restores < l.base.Version {
-			return stored(e)
-		}
-		return g.good(l, first.Commit-1, d)
-	case settles(e):
-		before := g.good(l, e.Commit-1, d)
-		if !before.swayed || before.unknown == nil && bytes.Equal(before.json, e.Value) {
-			return stored(e)
-		} else if e.Run == "" { // a person settled it, who could not know
-			return value{unknown: otherRollback, swayed: true}
-		}
-		return before
-	}
-	s := g.steps[idOf(l, e)]
-	if s == nil {
-		return stored(e)
-	} else if !s.done {
-		d.waitFor(s)
-	}
-	v, wrote := s.valueOf(l)
-	if !wrote {
-		v.unknown = cmp.Or(s.failure, otherRollback)
-	}
-	return v
-}
-
-func settles(e *pb.Entry) bool { return e.Own && e.Op == recantpb.Op_OP_RESOLVE && !e.Tainted }
 
 // work goes on until the batch has finished, functions must be called, or time is up.
 func (g *graph) work(ctx context.Context, job *budget.Job, until time.Time) ([]*recantpb.ReplayCall, error) {
 	for {
 		slices.SortFunc(g.ready, func(a, b *step) int { return cmp.Compare(a.commit, b.commit) })
-		for ; len(g.ready) > 0; g.ready = g.ready[1:] {
+		for ; len(g.ready) > 0 && !g.hasPageOfCalls(); g.ready = g.ready[1:] {
 			if err := job.Step(ctx); err != nil || time.Now().After(until) {
 				return nil, err
 			}
@@ -254,17 +228,14 @@ func (g *graph) work(ctx context.Context, job *budget.Job, until time.Time) ([]*
 		job.Pause()
 		var err error
 		switch {
-		case g.lacking():
-			err = g.load(ctx)
-			g.ready, g.stalled = append(g.ready, g.stalled...), nil
+		case g.lacking() && !g.hasPageOfCalls():
+			if err = g.load(ctx); err == nil {
+				g.ready, g.stalled = append(g.ready, g.stalled...), nil
+			}
 		case len(g.calls) > 0:
 			return g.nextCalls(), nil
 		default:
-			if err = g.findReaders(ctx); g.outdated {
-				g.restart()
-			} else {
-				g.finished = true
-			}
+			g.finished = true
 		}
 		if err != nil || g.finished || time.Now().After(until) {
 			return nil, err
@@ -272,10 +243,11 @@ func (g *graph) work(ctx context.Context, job *budget.Job, until time.Time) ([]*
 	}
 }
 
-// restart has every step evaluated again. Those whose inputs stay the same need no new call.
-func (g *graph) restart() {
-	g.ready, g.outdated = g.ready[:0], false
+// heedDoubts has every step evaluated again. Those whose inputs stay the same need no new call.
+func (g *graph) heedDoubts() {
+	g.ready, g.finished, g.heeded, g.edition = slices.Clone(g.order), false, g.doubts, g.doubts.edition
 	for _, s := range g.order {
-		s.done, s.outputs, g.ready = false, nil, append(g.ready, s)
+		g.bytes -= s.bytes
+		s.done, s.result = false, result{}
 	}
 }

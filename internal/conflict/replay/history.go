@@ -70,9 +70,6 @@ func (s *Replays) handleLines(ctx context.Context, r *replica.Replica, req *pb.L
 			if err := reader.answer(ask); err != nil {
 				return err
 			}
-			if reader.bytes > mostAnswerBytes {
-				reader.line = &pb.Line{TooLarge: true}
-			}
 			if resp.Lines = append(resp.Lines, reader.line); left.fullAfter(reader.bytes) {
 				break
 			}
@@ -89,15 +86,22 @@ type lineReader struct {
 	bytes int
 }
 
+// Past mostRepeatedBytes, an answer leaves out the moments that follow from a later one. Release 0.5.0 then asks for those again.
+const mostRepeatedBytes = 64 << 10
+
+// answer gives the latest moments that fit. The rest are asked for again.
 func (l *lineReader) answer(ask *pb.Ask) error {
 	if ask.Changes {
 		if err := l.readChanges(hlc.Timestamp(ask.From)); err != nil {
 			return err
+		} else if l.bytes > mostAnswerBytes {
+			l.line = &pb.Line{TooLarge: true}
 		}
 	}
 	var last *pb.Entry
-	for _, moment := range ask.Moments {
-		if l.line.Base != nil && moment >= l.line.Base.Commit || l.bytes > mostAnswerBytes {
+	for _, moment := range slices.Backward(ask.Moments) {
+		implied := last != nil && last.Version <= moment && l.bytes > mostRepeatedBytes
+		if implied || l.line.Base != nil && moment >= l.line.Base.Commit || l.bytes > mostAnswerBytes {
 			continue
 		}
 		version, err := l.Group.VersionShown(l.key, hlc.Timestamp(moment))
@@ -179,7 +183,7 @@ func (s *Replays) handleTraced(ctx context.Context, r *replica.Replica, req *pb.
 				}
 			}
 			withSpans := len(found.Keys)
-			for row, err := range table.ReadSways(v.Group, table.SwayRows(v.Pass.GetId())+scan.Prefix) { // a late scan leads to these in no other way
+			for row, err := range table.ReadSways(v.Group, table.SwayRows(v.Pass.GetId())+scan.Prefix) { // for a replay that release 0.5.0 runs
 				if err != nil {
 					return err
 				} else if found.TooLarge = found.TooLarge || bytes > mostAnswerBytes; found.TooLarge {

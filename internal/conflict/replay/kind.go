@@ -21,7 +21,10 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// settlementKind is the txn.Kind of the transactions that settle sets.
+// flagIntent marks a resolve that opens a conflict. No caller can give it.
+const flagIntent = change.ByReplay + "/flag"
+
+// settlementKind is the txn.Kind of the transactions that settle sets. Only release 0.5.0 sends it flags and sways.
 type settlementKind struct{ conflicts *index.Index }
 
 func (k settlementKind) Update(ctx context.Context, r *replica.Replica, p replica.Priority, fn func(*store.Writer, txn.Judge) error) error {

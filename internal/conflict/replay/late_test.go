@@ -1,17 +1,27 @@
 package replay_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/harbor-mutual/recant/client"
-	"github.com/harbor-mutual/recant/internal/base/knownbug"
+	"github.com/harbor-mutual/recant/internal/conflict/replay/replaytest"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/recantpb"
 )
+
+// These are about the sways that replays by release 0.5.0 have stored.
+
+func openAsBefore(t *testing.T) (books, *replaytest.LastRelease) {
+	old := &replaytest.LastRelease{}
+	return open(t, 1, func(o *node.Options) { o.TuneReplays = old.Join }), old
+}
+
+func (b books) payAsBefore(old *replaytest.LastRelease, id string) {
+	b.must(old.Replay(b.ctx, b.Client, id, "premium/ann", "out", "payout", "10.10"))
+}
 
 // lateLookers are those that do not check what they read. One writes several keys, which are likely to be in several groups.
 func lateLookers() map[string]func(b books, from, to string, meanwhile func()) error {
@@ -76,7 +86,7 @@ func TestALateReaderIsTaintedWithAllThatIsBuiltOnIt(t *testing.T) {
 		for _, payout := range []string{"created", "changed"} {
 			for _, restart := range []string{"never", "before it saves", "after it saves", "to search"} {
 				t.Run(fmt.Sprintf("%s, %s, restarted %s", name, payout, restart), func(t *testing.T) {
-					b := open(t, 1)
+					b, old := openAsBefore(t)
 					if payout == "changed" {
 						b.set("", "payout", "0")
 					}
@@ -86,7 +96,7 @@ func TestALateReaderIsTaintedWithAllThatIsBuiltOnIt(t *testing.T) {
 					operator.Client = b.cluster.Dial()
 					b.must(look(b, "payout", "paid", func() {
 						aside(func() {
-							operator.replay(id, client.Functions{"pay": pay}, client.ReplayOptions{}, 2, "")
+							operator.payAsBefore(old, id)
 							if operator.wantOpen(id, 0); restart == "before it saves" {
 								b.restart()
 							}
@@ -134,12 +144,13 @@ func TestALateReaderWakesASleepingRollback(t *testing.T) {
 	for name, look := range lateLookers() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b, id := unpaid(t)
+			b, old := openAsBefore(t)
+			id := b.unpaid()
 			operator := b
 			operator.Client = b.cluster.Dial()
 			b.must(look(b, "payout", "paid", func() {
 				aside(func() {
-					operator.replay(id, client.Functions{"pay": pay}, client.ReplayOptions{}, 2, "")
+					operator.payAsBefore(old, id)
 					for range 3 { // by the last, a reading has checked its spans
 						operator.awaitFollowed(id)
 					}
@@ -154,7 +165,7 @@ func TestALateReaderWakesASleepingRollback(t *testing.T) {
 
 func TestALateReadOfWhatAStrayHadYetToChangeIsNotTainted(t *testing.T) {
 	t.Parallel()
-	b := open(t, 1)
+	b, old := openAsBefore(t)
 	put := func(w client.Write) client.Version {
 		w.Value, w.Overwrite = []byte("0"), true
 		version, err := b.Put(b.ctx, w)
@@ -165,30 +176,24 @@ func TestALateReadOfWhatAStrayHadYetToChangeIsNotTainted(t *testing.T) {
 	b.overcharge("ann")
 	b.run("pay", pay, "", 0)
 	id := b.undo("bad")
-	b.replay(id, client.Functions{"pay": pay}, client.ReplayOptions{}, 2, "")
+	b.payAsBefore(old, id)
 	put(client.Write{Key: "scanned", Scans: []client.ScanRange{{Prefix: "payout", AsOf: replaced}}})
 	put(client.Write{Key: "older", Reads: []client.Ref{{Key: "payout", Version: older}}})
 	put(client.Write{Key: "late", Reads: []client.Ref{{Key: "payout", Version: replaced}}})
 	b.wantTracedToTheJob(id, "late")
 }
 
-func TestARepairThatIsALateReaderStaysOpen(t *testing.T) {
+func TestWhatReadARecordThatTheLastReleaseUpsetStaysOpen(t *testing.T) {
 	t.Parallel()
-	b := open(t, 1)
-	replaced, err := b.Put(b.ctx, client.Write{Key: "payout", Value: []byte("0")})
-	b.must(err)
+	b, old := openAsBefore(t)
 	b.overcharge("ann")
 	b.run("pay", pay, "", 0)
-	b.run("", copying("premium/ann", "note"), "", 0)
+	count := unlessOvercharged(counting("payout", "count"))
+	b.run("count", func(tx *client.Tx, _ []byte) error {
+		_, _ = tx.Get("premium/ann")
+		return tx.Put("count", []byte("-1"))
+	}, "", 0)
 	id := b.undo("bad")
-	b.replay(id, client.Functions{"pay": pay}, client.ReplayOptions{}, 2, "note no_intent")
-	note, err := b.Get(b.ctx, "note")
-	b.must(err)
-	_, err = b.Put(b.ctx, client.Write{Key: "note", Value: []byte("0"), IfVersion: note.Version, Resolves: id, Reads: []client.Ref{{Key: "payout", Version: replaced}}})
-	b.must(err)
-	var broken error
-	if !b.isOpen(id, "note") {
-		broken = errors.New("a repair copied the payout from before the replay, and has settled its conflict")
-	}
-	knownbug.Shows(t, "replay-misses-late-reader", broken)
+	b.payAsBefore(old, id)
+	b.replay(id, client.Functions{"pay": pay, "count": count}, client.ReplayOptions{}, 0, "count other_rollback")
 }

@@ -3,8 +3,10 @@ package replay
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/fieldrange"
@@ -14,7 +16,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// rows is a scan or a query of one step's function, as it really was at that time.
+// rows is a scan or a query of one step's function, as it really was just before the step committed.
 type rows struct {
 	asked *recantpb.ReplayRange
 	step  *step
@@ -22,15 +24,18 @@ type rows struct {
 	loaded   bool
 	obstacle *obstacle
 	scan     change.Scan
-	stored   []*recantpb.Record
+	stored   []*recantpb.ReplayRecord
 	bytes    int
+	// readAt is when the step really scanned all of these, as they are here. It is zero if it did not.
+	readAt uint64
 }
 
 var errOutside = recantpb.Errorf(recantpb.Code_CODE_FORBIDDEN, "%s", outside.why)
 
-// load fails only for what may pass.
-func (r *rows) load(ctx context.Context, x *session) error {
-	err := r.fetch(ctx, x)
+// load takes what it holds from room. It fails only for what may pass.
+func (r *rows) load(ctx context.Context, x *session, room *atomic.Int64) error {
+	*r = rows{asked: r.asked, step: r.step}
+	err := r.fetch(ctx, x, room)
 	if recantpb.CodeOf(err) == recantpb.Code_CODE_FORBIDDEN {
 		r.obstacle = outside
 	} else if refusal := records.FinalRefusal(err); refusal != nil {
@@ -41,7 +46,7 @@ func (r *rows) load(ctx context.Context, x *session) error {
 	return nil
 }
 
-func (r *rows) fetch(ctx context.Context, x *session) error {
+func (r *rows) fetch(ctx context.Context, x *session, room *atomic.Int64) error {
 	q, reach := r.asked, func(prefix string) error {
 		if !recantpb.Within(x.by.Prefixes, prefix) {
 			return errOutside
@@ -60,34 +65,56 @@ func (r *rows) fetch(ctx context.Context, x *session) error {
 		}
 	}
 	r.scan = change.ScanOf(whole)
-	r.scan.AsOf = r.step.scanMoment(r.scan)
-	for cursor, err := "", reach(whole.Prefix); ; {
-		var page *recantpb.ScanResponse
-		if asOf := uint64(r.scan.AsOf); err == nil && q.Index != "" {
-			page, err = x.deps.Indexes.Query(ctx, x.by, &recantpb.QueryRequest{Index: q.Index, Equals: q.Equals, From: q.From, To: q.To, AsOf: asOf, Cursor: cursor, Limit: recantpb.MaxPageRows}, reach)
-		} else if err == nil {
-			page, err = x.deps.Records.Scan(ctx, x.by, &recantpb.ScanRequest{Prefix: q.Prefix, After: q.After, Through: q.Through, AsOf: asOf, Cursor: cursor, Limit: recantpb.MaxPageRows})
-		}
-		if r.stored, r.bytes, cursor = append(r.stored, page.GetRecords()...), r.bytes+page.SizeVT(), page.GetCursor(); r.bytes > mostAnswerBytes {
-			r.stored, r.bytes, r.obstacle = nil, 0, tooMuch
-			return nil
-		} else if cursor == "" {
-			return err
-		}
+	r.scan.AsOf = hlc.Timestamp(r.step.commit - 1)
+	if err := reach(whole.Prefix); err != nil {
+		return err
 	}
-}
-
-// scanMoment returns when the step made a scan like this one, or else the moment before it committed.
-func (s *step) scanMoment(like change.Scan) hlc.Timestamp {
-	moment := s.commit - 1
-	for _, declared := range slices.Backward(s.first.Scans) {
-		if declared.Prefix == like.Prefix && declared.Field == like.Field {
-			if moment = declared.AsOf; declared.After == like.After && string(declared.Equals) == like.Equals && string(declared.From) == like.From {
+	// versions returns a hash of those at a moment. It stops early if they are too large.
+	versions := func(asOf uint64, keep bool) (sum uint64, err error) {
+		for cursor, size := "", 0; r.obstacle == nil; {
+			var page *recantpb.ScanResponse
+			if q.Index != "" {
+				page, err = x.deps.Indexes.Query(ctx, x.by, &recantpb.QueryRequest{Index: q.Index, Equals: q.Equals, From: q.From, To: q.To, AsOf: asOf, Cursor: cursor, Limit: recantpb.MaxPageRows}, reach)
+			} else {
+				page, err = x.deps.Records.Scan(ctx, x.by, &recantpb.ScanRequest{Prefix: q.Prefix, After: q.After, Through: q.Through, AsOf: asOf, Cursor: cursor, Limit: recantpb.MaxPageRows})
+			}
+			for _, row := range page.GetRecords() {
+				if sum += maphash.Comparable(x.seed, change.Ref{Key: row.Key, Version: hlc.Timestamp(row.Version)}); keep {
+					r.stored = append(r.stored, &recantpb.ReplayRecord{Key: row.Key, Value: row.Value})
+				}
+			}
+			if size += page.SizeVT(); keep {
+				held := page.SizeVT() + rowBytes*len(page.GetRecords())
+				if r.bytes += held; size > mostAnswerBytes || room.Add(int64(-held)) < 0 {
+					r.stored, r.bytes, r.obstacle = nil, 0, tooMuch
+				}
+			}
+			if cursor = page.GetCursor(); cursor == "" {
 				break
 			}
 		}
+		return sum, err
 	}
-	return hlc.Timestamp(moment)
+	shown, err := versions(uint64(r.scan.AsOf), true)
+	if i := slices.IndexFunc(r.step.first.Scans, r.isWithin); i >= 0 && err == nil {
+		var read uint64
+		if read, err = versions(r.step.first.Scans[i].AsOf, false); read == shown {
+			r.readAt = r.step.first.Scans[i].AsOf
+		}
+	}
+	return err
+}
+
+// isWithin reports whether a scan has all the range of these rows.
+func (r *rows) isWithin(declared *recantpb.ScanRange) bool {
+	wide, narrow := change.ScanOf(declared), r.scan
+	if narrow.AsOf = wide.AsOf; wide.After == "" {
+		narrow.After = ""
+	}
+	if wide.Through == "" {
+		narrow.Through = ""
+	}
+	return wide == narrow && wide.AsOf != recantpb.NeverExisted
 }
 
 // list returns the rows that a function would have been shown without the targets.
@@ -95,27 +122,25 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 	if e.delay.load, e.failure = e.delay.load || !r.loaded, cmp.Or(e.failure, r.obstacle); !r.loaded || r.obstacle != nil {
 		return nil
 	}
-	if !slices.ContainsFunc(e.first.Scans, func(declared *recantpb.ScanRange) bool { return covers(change.ScanOf(declared), r.scan) }) {
-		e.step.ranges = append(e.step.ranges, r.scan)
-	}
 	lines, obstacle := e.linesIn(r.scan, &e.delay)
-	e.failure = cmp.Or(e.failure, obstacle)
+	e.failure = cmp.Or(e.failure, obstacle, e.heeded.inRange(r.scan))
+	moment, isNew := uint64(r.scan.AsOf), r.readAt == 0
 	values, place := make(map[string][]byte, len(r.stored)), placeIn(r.scan)
 	for _, row := range r.stored {
 		values[row.Key] = row.Value
 	}
 	for _, l := range lines {
-		moment := uint64(r.scan.AsOf)
-		if slices.Contains(e.step.keys, l) {
-			moment = e.commit - 1
-		}
 		if l.mayDiffer(moment, &e.delay) {
 			_, wasShown := values[l.key]
+			isNew = isNew || l.actual(r.readAt) != l.actual(moment)
 			values[l.key] = e.input(l, moment).json
 			if version := l.actual(moment).GetVersion(); r.scan.IsLookup() && !wasShown && version != 0 && place(l.key, values[l.key]) != "" {
 				e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(version)}) // a trace goes by the places that it really had
 			}
 		}
+	}
+	if isNew {
+		e.step.ranges = append(e.step.ranges, r.scan)
 	}
 	placed := map[string]*recantpb.ReplayRecord{}
 	for key, json := range values {
@@ -128,17 +153,6 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 		list.Records = append(list.Records, placed[at])
 	}
 	return list
-}
-
-// covers reports whether one scan reads all that another does.
-func covers(wide, narrow change.Scan) bool {
-	if wide.After == "" {
-		narrow.After = ""
-	}
-	if wide.Through == "" {
-		narrow.Through = ""
-	}
-	return wide == narrow
 }
 
 // placeIn returns what orders the records of a scan's range. That gives "" for one that is not shown.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,11 +26,13 @@ type wants struct {
 	asking []*line
 	// unmet are steps that lack some of their keys.
 	unmet []*step
-	// ranges has the traced keys of each range, and untraced the keys that have their changes loaded only for a step's sake.
+	// ranges has the traced keys of each range.
 	ranges    map[change.Scan]*keyRange
 	newRanges []*keyRange
-	untraced  []*line
 	newLists  []*rows
+	// indexes has all that there have been since indexesFrom.
+	indexes                    []indexed
+	indexesFrom, indexesWanted uint64
 }
 
 type keyRange struct {
@@ -39,10 +42,12 @@ type keyRange struct {
 	obstacle *obstacle
 }
 
-func newWants() wants { return wants{ranges: map[change.Scan]*keyRange{}} }
+func newWants() wants {
+	return wants{ranges: map[change.Scan]*keyRange{}, indexesFrom: uint64(hlc.Max), indexesWanted: uint64(hlc.Max)}
+}
 
 func (w *wants) lacking() bool {
-	return len(w.asking)+len(w.unmet)+len(w.newRanges)+len(w.newLists) > 0
+	return len(w.asking)+len(w.unmet)+len(w.newRanges)+len(w.newLists) > 0 || w.indexesWanted < w.indexesFrom
 }
 
 func (g *graph) askOf(l *line) *pb.Ask {
@@ -83,17 +88,12 @@ func (g *graph) linesIn(scan change.Scan, d *delay) ([]*line, *obstacle) {
 		g.ranges[whole], g.newRanges = r, append(g.newRanges, r)
 	}
 	d.load = d.load || !r.loaded
-	lines := slices.Clip(r.lines)
-	for _, l := range g.untraced {
-		if whole.Place(l.key) == 0 {
-			lines = append(lines, l)
-		}
-	}
-	return lines, r.obstacle
+	return r.lines, r.obstacle
 }
 
+// load may be repeated after an error.
 func (g *graph) load(ctx context.Context) error {
-	for _, part := range []func(context.Context) error{g.loadMembers, g.loadRanges, g.loadLists, g.loadLines} {
+	for _, part := range []func(context.Context) error{g.loadMembers, g.loadRanges, g.loadLists, g.loadLines, g.loadIndexes} {
 		if err := part(ctx); err != nil {
 			return err
 		}
@@ -101,32 +101,41 @@ func (g *graph) load(ctx context.Context) error {
 	return nil
 }
 
-func (g *graph) isFull() bool { return g.bytes > mostBytes }
+// isFull stays true once it has been, so that the batch knows why it failed.
+func (g *graph) isFull() bool {
+	g.overflowed = g.overflowed || g.bytes+g.memos.bytes > mostBytes
+	return g.overflowed
+}
 
 func (g *graph) loadMembers(ctx context.Context) error {
 	var ids []change.TxnID
 	var asked []*step
-	for room := membersAtOnce; room > 0 && len(g.unmet) > 0; g.unmet = g.unmet[1:] {
-		s := g.unmet[0]
-		if s.met = true; len(s.keys) < s.members {
+	n := 0
+	for room := membersAtOnce; room > 0 && n < len(g.unmet); n++ {
+		if s := g.unmet[n]; len(s.keys) < s.members {
 			ids, asked, room = append(ids, change.TxnID{Commit: hlc.Timestamp(s.commit), Shard: s.shard}), append(asked, s), room-s.members
-			s.keys = nil
 		}
 	}
-	if len(ids) == 0 {
-		return nil
+	if len(ids) > 0 {
+		members, err := g.deps.Lookup.MembersOf(ctx, ids)
+		if err != nil {
+			return err
+		}
+		for _, s := range asked {
+			s.keys = nil
+		}
+		for _, m := range members {
+			id := lookup.TxnOf(m)
+			s, l := g.steps[stepID{commit: uint64(id.Commit), shard: id.Shard}], g.line(m.Key)
+			s.keys = append(s.keys, l)
+			g.reach(l, s.commit-1)
+		}
 	}
-	members, err := g.deps.Lookup.MembersOf(ctx, ids)
-	for _, m := range members {
-		id := lookup.TxnOf(m)
-		s, l := g.steps[stepID{commit: uint64(id.Commit), shard: id.Shard}], g.line(m.Key)
-		s.keys = append(s.keys, l)
-		g.reach(l, s.commit-1)
+	for _, s := range g.unmet[:n] {
+		s.met, s.torn = true, len(s.keys) != s.members
 	}
-	for _, s := range asked {
-		s.torn = len(s.keys) != s.members
-	}
-	return err
+	g.unmet = g.unmet[n:]
+	return nil
 }
 
 func (g *graph) loadRanges(ctx context.Context) error {
@@ -166,29 +175,34 @@ func (g *graph) loadRanges(ctx context.Context) error {
 
 func (g *graph) loadLists(ctx context.Context) error {
 	some := g.newLists[:min(len(g.newLists), listsAtOnce)]
-	g.newLists = g.newLists[len(some):]
+	var room atomic.Int64
+	if !g.isFull() {
+		room.Store(int64(mostBytes - g.bytes - g.memos.bytes))
+	}
 	work, ctx := errgroup.WithContext(ctx)
 	for _, list := range some {
-		if list.loaded = true; g.isFull() {
-			list.obstacle = tooMuch
-		} else {
-			work.Go(func() error { return list.load(ctx, g.session) })
+		work.Go(func() error { return list.load(ctx, g.session, &room) })
+	}
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	for _, list := range some {
+		if list.loaded = true; !list.step.done {
+			g.bytes += list.bytes
 		}
 	}
-	err := work.Wait()
-	for _, list := range some {
-		g.bytes += list.bytes
-	}
-	return err
+	g.newLists, g.overflowed = slices.Delete(g.newLists, 0, len(some)), g.overflowed || room.Load() < 0
+	return nil
 }
 
 func (g *graph) loadLines(ctx context.Context) error {
 	n := min(len(g.asking), asksAtOnce)
 	some := g.asking[:n:n]
-	if g.asking = g.asking[n:]; g.isFull() {
+	if g.isFull() {
 		for _, l := range some {
 			l.ask, l.obstacle = nil, tooMuch
 		}
+		g.asking = g.asking[n:]
 		return nil
 	}
 	slices.SortFunc(some, func(a, b *line) int { return strings.Compare(a.key, b.key) })
@@ -210,6 +224,7 @@ func (g *graph) loadLines(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.asking = g.asking[n:]
 	for id, lines := range byGroup {
 		answers := resps[id].GetLines()
 		for i, answer := range answers {
@@ -225,34 +240,29 @@ func (g *graph) learn(l *line, answer *pb.Line) {
 	if l.ask, l.asked = nil, true; answer.TooLarge {
 		l.obstacle = tooMuch
 	}
-	g.bytes += answer.SizeVT() + changeBytes*(1+len(answer.Changes)) + len(l.key)
-	if l.at == nil {
-		l.at = answer.At
-	} else {
-		for moment, e := range answer.At {
-			l.at[moment] = e
-		}
+	g.bytes += changeBytes + len(l.key)
+	for moment, e := range answer.At {
+		g.bytes += l.noteVersion(moment, e)
 	}
 	if answer.Base == nil {
 		return
 	}
-	if l.base == nil && !answer.Traced {
-		g.untraced = append(g.untraced, l)
-	}
-	l.base, l.changes, l.onset, l.links = answer.Base, answer.Changes, answer.Onset, slices.Clone(g.links[l.key])
-	l.replayedAt = l.lastReplay()
+	l.base, l.changes, l.onset = answer.Base, answer.Changes, answer.Onset
+	l.overruled, g.bytes = l.lastOverruled(), g.bytes+l.base.SizeVT()
 	for _, e := range l.changes {
-		if e.Tainted && !e.Target || l.onset != 0 && e.Version >= l.onset {
+		if g.bytes += e.SizeVT() + changeBytes + rowBytes*(len(e.Reads)+2*len(e.Scans)); e.Tainted && !e.Target || l.onset != 0 && e.Version >= l.onset {
 			g.addStep(l, e)
 		}
-		for _, read := range e.Reads {
-			if e.Run != "" && read.Version == recantpb.NeverExisted {
-				l.links = append(l.links, read.Key)
-			}
-		}
 	}
-	for _, key := range l.links {
-		g.line(key)
+}
+
+// noteVersion holds each version once, and returns the bytes that it has added. One that a key had at a moment, it had ever since it was made.
+func (l *line) noteVersion(moment uint64, e *pb.Entry) int {
+	n, known := slices.BinarySearchFunc(l.at, e.Version, func(t tenancy, version uint64) int { return cmp.Compare(t.Version, version) })
+	if known {
+		l.at[n].from, l.at[n].through = min(l.at[n].from, moment), max(l.at[n].through, moment)
+		return 0
 	}
-	g.wake(l)
+	l.at = slices.Insert(l.at, n, tenancy{e, min(e.Version, moment), moment})
+	return e.SizeVT() + changeBytes
 }

@@ -28,6 +28,9 @@ type origin struct {
 
 func (b *basis) addsReads() bool { return len(b.sources)+len(b.ranges)+len(b.origins) > 0 }
 
+// size leaves out the keys, which their lines hold.
+func (b *basis) size() int { return 32*(cap(b.sources)+cap(b.origins)) + rowBytes*cap(b.ranges) }
+
 func (b *basis) include(other *basis) {
 	b.sources, b.ranges, b.origins = append(b.sources, other.sources...), append(b.ranges, other.ranges...), append(b.origins, other.origins...)
 }

@@ -71,10 +71,10 @@ func TestAnotherJobsValueIsFlaggedWhereverAReplayCarriesIt(t *testing.T) {
 		return copying("rate/1", "between")(tx, nil)
 	}
 	for name, steps := range map[string][]function{
-		"into a record that was not written":  {unlessOvercharged(copying("rate/1", "last"), "rate/1")},
+		"by another use of an old read":       {unlessOvercharged(copying("rate/1", "out"), "rate/1"), copying("out", "last")},
 		"to the readers of a new read":        {unlessOvercharged(copying("rate/1", "out")), copying("out", "next"), copying("next", "last")},
 		"by a new read of a replayed value":   {computed, unlessOvercharged(copying("between", "out")), copying("out", "last")},
-		"from a replayed value to a new copy": {computed, unlessOvercharged(copying("between", "last"), "between")},
+		"from a replayed value to a new copy": {computed, unlessOvercharged(copying("between", "out"), "between"), copying("out", "last")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, second, fns := replayFirstJob(t, false, steps...)
@@ -118,10 +118,10 @@ func TestAnotherJobsDeletionIsFlaggedWhereverAReplayCarriesAScanOfIt(t *testing.
 		return counted(tx, nil)
 	}
 	for name, steps := range map[string][]function{
-		"a scan that only the replay made": {unlessOvercharged(counting("rate/", "last"), "last")},
+		"a scan that only the replay made": {unlessOvercharged(counting("rate/", "out")), copying("out", "last")},
 		"to the readers of such a scan":    {unlessOvercharged(counting("rate/", "out")), copying("out", "next"), copying("next", "last")},
-		"by a new read of a count":         {counted, unlessOvercharged(copying("between", "last"))},
-		"by a new read of a tainted count": {onceGood, unlessOvercharged(copying("between", "last"))},
+		"by a new read of a count":         {counted, unlessOvercharged(copying("between", "out")), copying("out", "last")},
+		"by a new read of a tainted count": {onceGood, unlessOvercharged(copying("between", "out")), copying("out", "last")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, second, _ := replayFirstJob(t, true, steps...)

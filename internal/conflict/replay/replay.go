@@ -8,8 +8,8 @@
 // read (load.go, history.go), and works through the steps (steps.go, calls.go). The keys that steps have changed together form sets (sets.go),
 // each settled by one transaction that is conditional on the versions that were loaded (settle.go).
 //
-// A function may now write a key that it did not the first time. That write is a stray. The trace knows nothing of it, so the values that
-// follow from it are swayed, their readers are looked up and made steps too (sway.go), and all of those keys are one set (late.go has the readers that come after that).
+// Only open conflicts are written, and only with values whose readers the trace has flagged. A step that would do more stays open
+// (upsets.go), and so does all that depends on what it would have done (doubts.go).
 //
 // journal/replay.md has the reasons.
 package replay
@@ -37,6 +37,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/rollback/lookup"
 	"github.com/harbor-mutual/recant/internal/rollback/record"
 	"github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
+	"github.com/harbor-mutual/recant/internal/rollback/undone"
 	"github.com/harbor-mutual/recant/internal/sched/budget"
 	"github.com/harbor-mutual/recant/internal/txn"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -49,12 +50,15 @@ type Deps struct {
 	Records   *records.Records
 	Indexes   *query.Indexes
 	Rollbacks *record.Store
+	Undone    *undone.Registry
 	Lookup    *lookup.Lookup
 	Trace     list.Trace
 	Lists     *list.Lists
 	Conflicts *index.Index
 	// PageKeys conflicts are a batch, unless what they lead to is too large. Zero is the default.
 	PageKeys int
+	// Lend, if set, is given what a test needs to write as release 0.5.0 did.
+	Lend func(*lookup.Lookup, *txn.Coordinator)
 }
 
 // Replays is one node's part in every replay. Its callers have already been authorized.
@@ -65,7 +69,6 @@ type Replays struct {
 	lines       *route.Method[*pb.LinesRequest, *pb.LinesResponse]
 	traced      *route.Method[*pb.TracedRequest, *pb.TracedResponse]
 	readers     *route.Method[*pb.ReadersRequest, *pb.ReadersResponse]
-	linked      *route.Method[*rollbackpb.Scope, *pb.Keys]
 
 	mu sync.Mutex
 	// resting has the sessions that wait for their callers, by run. busy counts the others.
@@ -82,7 +85,11 @@ func New(d Deps) *Replays {
 	s.lines = route.Register(d.Router, "replay.lines", route.Leader, s.handleLines).ByKeys(keysAsked)
 	s.traced = route.Register(d.Router, "replay.traced", route.Leader, s.handleTraced)
 	s.readers = route.Register(d.Router, "replay.readers", route.Leader, s.handleReaders)
-	s.linked = route.Register(d.Router, "replay.linked", route.Leader, s.handleLinked)
+	// A replay that release 0.5.0 runs asks for the keys that earlier ones upset, to write them again. It is given none.
+	route.Register(d.Router, "replay.linked", route.Leader, func(context.Context, *replica.Replica, *rollbackpb.Scope) (*pb.Keys, error) { return &pb.Keys{}, nil })
+	if d.Lend != nil {
+		d.Lend(d.Lookup, s.settlements)
+	}
 	return s
 }
 
@@ -119,11 +126,21 @@ func (s *Replays) load(ctx context.Context, id string) (*record.Record, error) {
 		err = recantpb.Invalidf("rollback %s was cancelled, and only a complete one can be replayed", id)
 	case len(rec.Selector.GetGaps()) > 0:
 		err = recantpb.Invalidf("rollback %s reviews a gap, and has no targets to replay without", id)
+	default:
+		err = s.checkInForce(ctx, id)
 	}
 	return rec, err
 }
 
-// A node holds mostSessions. One that has rested for yieldAfter gives way to another, and after forgetAfter it is dropped.
+func (s *Replays) checkInForce(ctx context.Context, id string) error {
+	undoers, err := s.deps.Undone.By(ctx, id)
+	if names := undoers.Sorted(); err == nil && len(names) > 0 {
+		return recantpb.Invalidf("rollback %s has been undone by %s, so its targets may be good; keep its conflicts in bulk, or resolve them", id, names[0].Name)
+	}
+	return err
+}
+
+// A node holds mostSessions. One that has failed, or has rested for yieldAfter, gives way to another, and after forgetAfter it is dropped.
 const (
 	mostSessions            = 4
 	yieldAfter, forgetAfter = time.Minute, 10 * time.Minute
@@ -136,10 +153,12 @@ func (s *Replays) handleTurn(ctx context.Context, _ *replica.Replica, turn *pb.T
 	if err != nil {
 		return nil, err
 	}
-	defer func() { s.rest(current, resp.GetCursor() != "") }()
+	defer func() {
+		s.rest(current, resp.GetCursor() != "" || err != nil && current != nil && current.failed && records.FinalRefusal(err) == nil)
+	}()
 	results := turn.Request.Results
 	if current == nil || current.at.Turn != turn.Position.Turn { // it or a reply has been lost, so the page begins again
-		if current, err = s.resume(ctx, turn); err != nil {
+		if current, err = s.resume(ctx, turn, current); err != nil {
 			return nil, err
 		}
 		results = nil
@@ -153,7 +172,7 @@ func (s *Replays) take(run string) (*session, error) {
 	defer s.mu.Unlock()
 	found := s.resting[run]
 	for name, other := range s.resting {
-		if other == found || time.Since(other.rested) > yieldAfter && found == nil && len(s.resting)+s.busy >= mostSessions {
+		if other == found || (other.failed || time.Since(other.rested) > yieldAfter) && found == nil && len(s.resting)+s.busy >= mostSessions {
 			other.expiry.Stop()
 			delete(s.resting, name)
 		}

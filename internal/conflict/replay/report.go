@@ -5,6 +5,9 @@ import (
 	"math/big"
 	"strconv"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -15,15 +18,45 @@ const (
 	mostDigits = 1000
 )
 
-func (x *session) report(o *recantpb.ReplayOutcome) {
-	x.outcomes, x.reported[x.hash(o.Key)] = append(x.outcomes, o), o.LeftOpen != ""
+// outcome is one that has yet to be sent. Its fields are listed only then, as they can take many times the room of its values.
+type outcome struct {
+	key           string
+	version       uint64
+	before, after []byte
+	leftOpen      *obstacle
+}
+
+func (x *session) report(o outcome) {
+	x.outcomes, x.reported[x.hash(o.key)] = append(x.outcomes, o), o.leftOpen != nil
+}
+
+// nextOutcomes takes a page of them.
+func (x *session) nextOutcomes() (page []*recantpb.ReplayOutcome) {
+	for bytes := 0; len(x.outcomes) > 0; x.outcomes = x.outcomes[1:] {
+		o := x.outcomes[0].proto()
+		size := protowire.SizeBytes(o.SizeVT()) + 1
+		if !recantpb.Fits(len(page), bytes, size) {
+			return page
+		}
+		page, bytes = append(page, o), bytes+size
+	}
+	x.outcomes = nil
+	return page
+}
+
+func (x *session) reportSettled(lines []*line) {
+	for _, l := range lines {
+		if !x.dry || !x.wasReported(l.key) {
+			x.report(outcome{key: l.key, version: l.actual(uint64(hlc.Max)).Version, before: l.head(), after: l.final.json})
+		}
+	}
 }
 
 // leave reports those of some keys that are conflicts, or may be.
 func (x *session) leave(lines []*line, why *obstacle) {
 	for _, l := range lines {
 		if (l.onset != 0 || l.obstacle != nil) && !x.reported[x.hash(l.key)] {
-			x.report(&recantpb.ReplayOutcome{Key: l.key, LeftOpen: why.code, Why: why.why})
+			x.report(outcome{key: l.key, leftOpen: why})
 		}
 	}
 }
@@ -37,15 +70,18 @@ func (x *session) reportEarlier(g *graph) {
 		before := l.base
 		for _, e := range l.changes {
 			if e.Run == x.at.Run {
-				x.report(outcomeOf(l.key, before.Version, before.Value, e.Value))
+				x.report(outcome{key: l.key, version: before.Version, before: before.Value, after: e.Value})
 			}
 			before = e
 		}
 	}
 }
 
-func outcomeOf(key string, version uint64, before, after []byte) *recantpb.ReplayOutcome {
-	o := &recantpb.ReplayOutcome{Key: key, Version: version}
+func (of outcome) proto() *recantpb.ReplayOutcome {
+	o, before, after := &recantpb.ReplayOutcome{Key: of.key, Version: of.version}, of.before, of.after
+	if of.leftOpen != nil {
+		o.LeftOpen, o.Why = of.leftOpen.code, of.leftOpen.why
+	}
 	if bytes.Equal(before, after) {
 		return o
 	}

@@ -38,25 +38,30 @@ type session struct {
 	dryScope      *rollbackpb.Scope
 	nextPage      string
 	listed, fresh bool // the pass has had its last page; it has found work
+	// failed says that the last turn did, after its results were taken.
+	failed bool
+	pace   pace
+
+	// A pass goes through the list twice. The first time is a survey, which only finds the doubts, so that no batch is settled without those of another.
+	surveyed bool
+	batches  int
+	doubts   *doubts
 
 	// seeds are the page's keys that have yet to be in a batch, and again those that are for its next try.
 	seeds, again     []string
 	tries, batchKeys int
 	batch            *graph
-	outcomes         []*recantpb.ReplayOutcome
+	parts            []part
+	outcomes         []outcome
 
 	// reported has a hash of each key that the pass has reported, and whether it was left open. Those stay for later passes.
 	reported map[uint64]bool
 	seed     maphash.Seed
-	// memos spare the page's later tries from calling the same functions.
-	memos map[stepID]*memo
-	// links are those that a dry run would have written.
-	links map[string][]string
-	// swaysAfter is zero until the trace has been told to expect sways.
-	swaysAfter uint64
+	memos    memos
 }
 
-func (s *Replays) resume(ctx context.Context, turn *pb.Turn) (*session, error) {
+// resume begins a turn's page again. earlier is the run's last session, or nil.
+func (s *Replays) resume(ctx context.Context, turn *pb.Turn, earlier *session) (*session, error) {
 	req := turn.Request
 	rec, err := s.load(ctx, req.Id)
 	if err != nil {
@@ -64,15 +69,25 @@ func (s *Replays) resume(ctx context.Context, turn *pb.Turn) (*session, error) {
 	}
 	at := turn.Position
 	x := &session{
-		Replays: s, rollback: rec, dry: req.DryRun, merge: req.Merge, reason: req.Reason, nextPage: at.Page, fresh: true,
+		Replays: s, rollback: rec, dry: req.DryRun, merge: req.Merge, reason: req.Reason, fresh: true, pace: pace{leastCalls},
 		by:       records.Author{Subject: turn.Subject, Actor: turn.Actor, Prefixes: turn.Prefixes, After: hlc.Timestamp(turn.After)},
 		at:       &pb.Position{Run: at.Run, AsOf: at.AsOf, Page: at.Page, Pass: at.Pass, Terms: at.Terms},
-		reported: map[uint64]bool{}, seed: maphash.MakeSeed(), links: map[string][]string{},
+		reported: map[uint64]bool{}, seed: maphash.MakeSeed(), doubts: newDoubts(),
+	}
+	if earlier != nil {
+		x.doubts, x.memos = earlier.doubts, earlier.memos
+		if x.surveyed = earlier.surveyed && earlier.at.Pass == at.Pass; x.surveyed {
+			x.nextPage = at.Page
+		}
 	}
 	if x.dry {
 		x.dryScope = &rollbackpb.Scope{Pass: s.deps.Rollbacks.Traced(rec), Targets: rec.Targets(), AsOf: at.AsOf}
 		err = s.deps.Trace.Await(ctx, x.dryScope.Pass, hlc.Timestamp(at.AsOf))
 	}
+	if err == nil {
+		err = x.noteSways(ctx)
+	}
+	x.at.Turn = at.Turn
 	return x, err
 }
 
@@ -83,11 +98,11 @@ func (x *session) wasReported(key string) bool {
 	return found
 }
 
-// advance works until it has something for the caller. After an error the session must be dropped.
+// advance works until it has something for the caller. After an error, the same turn may be taken again.
 func (x *session) advance(ctx context.Context, results []*recantpb.ReplayResult) (*recantpb.ReplayResponse, error) {
 	job := x.deps.Budget.Start(budget.Rollback, x.by.Caller())
 	defer job.Pause()
-	if x.batch != nil {
+	if x.batch != nil && !x.failed {
 		if err := x.batch.take(results); err != nil {
 			return nil, err
 		}
@@ -96,8 +111,11 @@ func (x *session) advance(ctx context.Context, results []*recantpb.ReplayResult)
 	for answer := false; !answer && len(x.outcomes) == 0 && len(resp.Calls) == 0 && time.Now().Before(until); {
 		var err error
 		switch {
+		case len(x.parts) > 0:
+			job.Pause()
+			err = x.write(ctx)
 		case x.batch != nil && x.batch.finished:
-			err = x.settle(ctx, job)
+			err = x.conclude(ctx, job)
 		case x.batch != nil:
 			resp.Calls, err = x.batch.work(ctx, job, until)
 		case len(x.seeds) > 0:
@@ -106,51 +124,55 @@ func (x *session) advance(ctx context.Context, results []*recantpb.ReplayResult)
 			x.seeds, x.again, x.tries = x.again, nil, x.tries+1
 		case !x.listed:
 			err = x.beginPage(ctx)
+		case !x.surveyed && x.batches > 0:
+			x.surveyed, x.listed, x.nextPage = true, false, x.at.Page
 		case x.dry || !x.fresh || x.at.Pass+1 == mostPasses:
 			return resp, nil
 		default:
 			answer, err = true, x.beginPass(ctx) // the caller must know the new moment before anything is settled by it
 		}
 		if err != nil {
+			x.failed = true
 			return nil, err
 		}
 	}
-	n := min(max(recantpb.Fitting(x.outcomes, recantpb.MaxPageBytes), 1), len(x.outcomes))
-	resp.Outcomes, x.outcomes, x.at.Turn = x.outcomes[:n], x.outcomes[n:], rand.Uint64()|1
+	resp.Outcomes, x.at.Turn, x.failed = x.nextOutcomes(), rand.Uint64()|1, false
 	resp.Cursor = cursorOf(x.at)
 	return resp, nil
 }
 
 func (x *session) beginPass(ctx context.Context) error {
 	now, err := x.deps.Trace.Now(ctx, x.rollback, x.by.After)
+	if err != nil {
+		return err
+	}
+	x.surveyed, x.batches = false, 0
 	x.at.AsOf, x.at.Page, x.at.Pass, x.nextPage, x.listed, x.fresh = uint64(now), "", x.at.Pass+1, "", false, false
 	for hash, leftOpen := range x.reported {
 		if !leftOpen {
 			delete(x.reported, hash)
 		}
 	}
-	return err
+	return nil
 }
 
 func (x *session) beginPage(ctx context.Context) error {
-	if len(x.links) == 0 { // a dry run could not go on without those, so it would begin again from where it had none
+	if x.surveyed {
 		x.at.Page = x.nextPage
 	}
 	page, err := x.deps.Lists.ListConflicts(ctx, x.by, &recantpb.ListConflictsRequest{
 		Id: x.rollback.ID, State: recantpb.ConflictState_CONFLICT_STATE_OPEN, AsOf: x.at.AsOf, Cursor: x.nextPage, Limit: uint32(x.deps.PageKeys),
 	})
+	if err != nil {
+		return err
+	}
 	for _, c := range page.GetConflicts() {
 		if recantpb.Within(x.by.Prefixes, c.Key) && !x.wasReported(c.Key) {
 			x.seeds, x.fresh = append(x.seeds, c.Key), true
 		}
 	}
-	if err == nil && page.Cursor == "" && x.at.Pass == 0 {
-		var keys []string
-		keys, err = x.earlierStrays(ctx)
-		x.seeds = append(x.seeds, keys...)
-	}
-	x.nextPage, x.listed, x.tries, x.batchKeys, x.memos = page.GetCursor(), page.GetCursor() == "", 0, x.deps.PageKeys, map[stepID]*memo{}
-	return err
+	x.nextPage, x.listed, x.tries, x.batchKeys = page.GetCursor(), page.GetCursor() == "", 0, x.deps.PageKeys
+	return nil
 }
 
 // beginBatch loads the present, unless it is for a dry run.
@@ -159,7 +181,7 @@ func (x *session) beginBatch(ctx context.Context) (err error) {
 		x.seeds = slices.DeleteFunc(x.seeds, x.wasReported)
 	}
 	seeds, scope := x.seeds[:min(len(x.seeds), x.batchKeys)], x.dryScope
-	if x.seeds = x.seeds[len(seeds):]; len(seeds) == 0 {
+	if len(seeds) == 0 {
 		return nil
 	}
 	if !x.dry {
@@ -168,6 +190,7 @@ func (x *session) beginBatch(ctx context.Context) (err error) {
 		}
 	}
 	scope.Caller = x.by.Caller()
-	x.batch = newGraph(x, scope, seeds)
+	x.memos.forgetPast(mostBytes / 4)
+	x.batch, x.seeds, x.batches = newGraph(x, scope, seeds), x.seeds[len(seeds):], x.batches+1
 	return nil
 }

@@ -25,58 +25,60 @@ var (
 type part struct {
 	*set
 	together, rest []*line
+	asOf           uint64
 }
 
-// settle writes the sets of a batch that has finished, and reports them.
-func (x *session) settle(ctx context.Context, job *budget.Job) error {
+// conclude is for a batch that has finished. It may have to be called again, or have the batch go on.
+func (x *session) conclude(ctx context.Context, job *budget.Job) error {
 	g := x.batch
-	x.batch = nil
+	g.noteDoubts()
+	// The only batch of a survey need not be loaded twice.
+	x.surveyed = x.surveyed || x.batches == 1 && x.listed && len(x.seeds) == 0 && !g.mayShrink()
+	switch {
+	case !x.surveyed:
+		g.sets()
+		x.retryOverflow(g)
+	case g.doubtsLag():
+		job.Pause()
+		return g.spreadDoubts(ctx)
+	case g.edition != x.doubts.edition:
+		g.heedDoubts()
+	default:
+		x.plan(ctx, job, g)
+	}
+	return nil
+}
+
+// plan makes parts of a batch's sets, and reports those that stay open.
+func (x *session) plan(ctx context.Context, job *budget.Job, g *graph) {
 	x.reportEarlier(g)
-	var parts []part
 	for _, s := range g.sets() {
-		if err := job.Step(ctx); err != nil {
-			return err
-		}
+		_ = job.Step(ctx) // it cannot stop halfway
 		if s.obstacle == nil && !g.complete(&s.basis) {
 			s.obstacle = tooMany
 		}
-		p := part{set: s, together: s.lines}
+		p := part{set: s, together: s.lines, asOf: g.scope.AsOf}
 		if s.obstacle == nil && (x.tries > 0 || !p.fits()) { // a key that stays the same needs no place in the transaction, and may be the busy one
-			needed := func(l *line) bool { return l.changed() || len(l.newLinks) > 0 }
-			p.rest = slices.DeleteFunc(slices.Clone(s.lines), needed)
-			if p.together = slices.DeleteFunc(slices.Clone(s.lines), func(l *line) bool { return !needed(l) }); !p.fits() {
+			p.rest = slices.DeleteFunc(slices.Clone(s.lines), (*line).changed)
+			if p.together = slices.DeleteFunc(slices.Clone(s.lines), func(l *line) bool { return !l.changed() }); !p.fits() {
 				if g.widen(&s.basis); !p.fits() {
 					s.obstacle = tooMany
 				}
 			}
 		}
 		if s.obstacle == nil {
-			parts = append(parts, p)
+			x.parts = append(x.parts, p)
 		} else if s.obstacle != tooMuch || !g.mayShrink() {
-			g.abandon(s, s.lines, s.obstacle)
-		}
-	}
-	for len(parts) > 0 {
-		job.Pause()
-		var err error
-		if parts, err = x.write(ctx, g, parts); err != nil {
-			return err
+			x.leave(s.lines, s.obstacle)
 		}
 	}
 	x.retryOverflow(g)
-	job.Pause()
-	return g.flag(ctx)
-}
-
-func (x *session) header(flags bool) []byte {
-	text, _ := (&pb.Header{Rollback: x.rollback.ID, Run: x.at.Run, Author: system.AuthorOf(x.by), Reason: x.reason, Flags: flags}).MarshalVT() // no field can fail
-	return text
 }
 
 // mayShrink reports whether a smaller batch might have had room.
-func (g *graph) mayShrink() bool { return g.isFull() && len(g.seeds) > 1 }
+func (g *graph) mayShrink() bool { return g.overflowed && len(g.seeds) > 1 }
 
-// retryOverflow sees to the seeds for which the batch had no room.
+// retryOverflow ends a batch, and sees to the seeds for which it had no room.
 func (x *session) retryOverflow(g *graph) {
 	var lacking []*line
 	for _, key := range g.seeds {
@@ -84,12 +86,14 @@ func (x *session) retryOverflow(g *graph) {
 			lacking = append(lacking, l)
 		}
 	}
-	if !g.mayShrink() {
-		x.leave(lacking, tooMuch)
+	if x.batch = nil; !g.mayShrink() {
+		if x.surveyed {
+			x.leave(lacking, tooMuch)
+		}
 		x.batchKeys = min(2*x.batchKeys, x.deps.PageKeys)
 		return
 	}
-	x.batchKeys, x.memos = max(len(g.seeds)/16, 1), map[stepID]*memo{}
+	x.batchKeys = max(len(g.seeds)/16, 1)
 	for _, l := range lacking {
 		x.seeds = append(x.seeds, l.key)
 	}
@@ -101,34 +105,26 @@ func (p part) fits() bool {
 		size.Notes += len(p.together) * scan.Proto().SizeVT()
 	}
 	for _, l := range p.together {
-		if size.Old, size.New = size.Old+len(l.head()), size.New+len(l.final.json); reads+len(l.newLinks) > recantpb.MaxReads {
-			return false
-		}
+		size.Old, size.New = size.Old+len(l.head()), size.New+len(l.final.json)
 	}
-	return len(p.together) <= recantpb.MaxUnitKeys && size.FitsUnit() && size.Notes <= recantpb.MaxTransactionBytes
+	return reads <= recantpb.MaxReads && len(p.together) <= recantpb.MaxUnitKeys && size.FitsUnit() && size.Notes <= recantpb.MaxTransactionBytes
 }
 
-// write commits some parts, and returns those of their rests that may follow.
-func (x *session) write(ctx context.Context, g *graph, parts []part) (next []part, _ error) {
-	header := x.header(false)
+// write commits the parts, and replaces them by their rests. One that fails for no reason of its own stays, so that a lasting error is repeated.
+func (x *session) write(ctx context.Context) (err error) {
 	var results []txn.Result
 	if !x.dry {
-		if x.swaysAfter == 0 && slices.ContainsFunc(parts, func(p part) bool { return p.swayed }) {
-			after, err := x.deps.Lookup.ExpectSways(ctx, x.rollback.ID)
-			if err != nil {
-				return nil, err
-			}
-			x.swaysAfter = uint64(after)
-		}
+		header, _ := (&pb.Header{Rollback: x.rollback.ID, Run: x.at.Run, Author: system.AuthorOf(x.by), Reason: x.reason}).MarshalVT() // no field can fail
 		results = x.settlements.CommitEach(ctx, true, func(yield func(*txn.Transaction) bool) {
-			for _, p := range parts {
-				if len(p.together) > 0 && !yield(p.transaction(header, max(g.scope.AsOf, x.swaysAfter))) {
+			for _, p := range x.parts {
+				if len(p.together) > 0 && !yield(p.transaction(header)) {
 					return
 				}
 			}
 		})
 	}
-	for _, p := range parts {
+	var next []part
+	for _, p := range x.parts {
 		var refusal *recantpb.Error
 		if len(p.together) > 0 && !x.dry {
 			refusal, results = results[0].Err, results[1:]
@@ -136,61 +132,35 @@ func (x *session) write(ctx context.Context, g *graph, parts []part) (next []par
 		all := slices.Concat(p.together, p.rest)
 		switch code := refusal.GetCode(); {
 		case refusal == nil:
-			x.settled(p)
+			x.reportSettled(p.together)
 			for _, l := range p.rest {
-				next = append(next, part{set: &set{basis: p.basis, witnesses: p.witnesses}, together: []*line{l}})
+				next = append(next, part{set: p.set, together: []*line{l}, asOf: p.asOf})
 			}
 		case code == recantpb.Code_CODE_GUARD_VIOLATED:
-			g.abandon(p.set, all, &obstacle{"guard_violated", refusal.Message})
+			x.leave(all, &obstacle{"guard_violated", refusal.Message})
 		case code == recantpb.Code_CODE_TOO_LARGE:
-			g.abandon(p.set, all, tooMany)
+			x.leave(all, tooMany)
 		case code != recantpb.Code_CODE_VERSION_MISMATCH:
-			return nil, refusal
+			next, err = append(next, p), refusal
 		case x.tries+1 >= mostTries:
-			g.abandon(p.set, all, tooBusy)
+			x.leave(all, tooBusy)
 		default:
-			x.tryAgain(all, p.set)
+			for _, l := range all {
+				x.again = append(x.again, l.key)
+			}
 		}
 	}
-	return next, nil
+	x.parts = next
+	return err
 }
 
-// tryAgain is for some keys of a set. If its strays have been written, only its witnesses may lead to them.
-func (x *session) tryAgain(lines []*line, of *set) {
-	for _, l := range lines {
-		x.again = append(x.again, l.key)
-	}
-	for _, witness := range of.witnesses {
-		if of.replayed {
-			x.again = append(x.again, witness.Key)
-		}
-	}
-}
-
-func (x *session) settled(p part) {
-	for _, l := range p.together {
-		if !x.dry || p.swayed || !x.wasReported(l.key) {
-			x.report(outcomeOf(l.key, l.actual(uint64(hlc.Max)).Version, l.head(), l.final.json))
-		}
-		if x.dry && len(l.newLinks) > 0 {
-			x.links[l.key] = append(x.links[l.key], l.newLinks...)
-		}
-	}
-	if p.swayed && !x.dry && x.tries+1 < mostTries { // no condition has kept others from reading a swayed key meanwhile
-		x.tryAgain(p.together, p.set)
-	}
-}
-
-func (p part) transaction(header []byte, asOf uint64) *txn.Transaction {
-	t := &txn.Transaction{Header: header, After: hlc.Timestamp(asOf), Reads: change.RefProtos(p.sources)}
+func (p part) transaction(header []byte) *txn.Transaction {
+	t := &txn.Transaction{Header: header, After: hlc.Timestamp(p.asOf), Reads: change.RefProtos(p.sources)}
 	slices.SortFunc(p.together, func(a, b *line) int { return cmp.Compare(a.key, b.key) })
 	for _, l := range p.together {
-		r := &pb.Resolve{Replaces: l.actual(uint64(hlc.Max)).Version, Same: !l.changed(), Onset: l.onset, Sway: l.sway(p.witnesses)}
+		r := &pb.Resolve{Replaces: l.actual(uint64(hlc.Max)).Version, Same: !l.changed(), Onset: l.onset}
 		if !r.Same {
 			r.Value = l.final.json
-		}
-		for _, key := range l.newLinks {
-			r.Reads = append(r.Reads, &recantpb.Ref{Key: key, Version: recantpb.NeverExisted})
 		}
 		for _, scan := range p.ranges {
 			r.Scans = append(r.Scans, scan.Proto())

@@ -8,6 +8,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	pb "github.com/harbor-mutual/recant/internal/conflict/replay/replaypb"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -56,10 +57,11 @@ type declaredRead struct {
 type result struct {
 	outputs []output
 	failure *obstacle
-	// swayedBy are the inputs that were swayed.
-	swayedBy []*line
-	// readTooSoon says that a replay has since written one of those.
-	readTooSoon bool
+	// upsets and lacksFunction may come with a failure.
+	upsets        []*line
+	lacksFunction bool
+	// bytes is what it holds, once it is done.
+	bytes int
 	basis
 }
 
@@ -68,18 +70,23 @@ type output struct {
 	value
 }
 
-func (s *step) valueOf(l *line) (value, bool) {
+func (s *step) valueOf(l *line) value {
 	for i := range s.outputs {
 		if s.outputs[i].line == l {
-			return s.outputs[i].value, true
+			return s.outputs[i].value
 		}
 	}
-	return value{}, false
+	return value{unknown: cmp.Or(s.failure, otherRollback)}
+}
+
+// isOpenIn reports whether the step's change of a key is part of an open conflict.
+func (s *step) isOpenIn(l *line) bool {
+	return l.onset != 0 && l.actual(s.commit).GetVersion() >= l.onset
 }
 
 // addStep makes a step of a change, unless it is a revert, settles the key, or is a target by itself.
 func (g *graph) addStep(l *line, e *pb.Entry) {
-	if e.Op == recantpb.Op_OP_REVERT || settles(e) || e.Target && e.Members <= 1 {
+	if settles := e.Own && !e.Tainted; settles || e.Op == recantpb.Op_OP_REVERT || e.Target && e.Members <= 1 {
 		return
 	}
 	id := idOf(l, e)
@@ -89,7 +96,7 @@ func (g *graph) addStep(l *line, e *pb.Entry) {
 		if g.steps[id], g.order, g.ready = s, append(g.order, s), append(g.ready, s); !s.met {
 			g.unmet = append(g.unmet, s)
 		}
-		s.keys = append(s.keys, l)
+		s.keys, g.indexesWanted = append(s.keys, l), min(g.indexesWanted, s.commit)
 	} else if !s.met && !slices.Contains(s.keys, l) {
 		s.keys = append(s.keys, l)
 	}
@@ -117,10 +124,8 @@ type evaluation struct {
 // input returns a key's good value, and notes what the step then depends on.
 func (e *evaluation) input(l *line, moment uint64) value {
 	v := e.good(l, moment, &e.delay)
-	if e.failure = cmp.Or(e.failure, v.unknown); v.swayed {
-		e.swayedBy, e.readTooSoon = append(e.swayedBy, l), e.readTooSoon || l.replayedAt > moment
-	}
-	if e.noteOrigin(v, v.stray || v.detached); v.detached && v.source != 0 {
+	e.failure = cmp.Or(e.failure, v.unknown)
+	if e.noteOrigin(v, v.detached); v.detached && v.source != 0 {
 		e.sources = append(e.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(v.source)})
 	}
 	return v
@@ -136,32 +141,49 @@ func (e *evaluation) compare(l *line, moment, version uint64) {
 
 func (g *graph) evaluate(s *step) {
 	e := evaluation{graph: g, step: s}
-	if s.result, e.delay.load = (result{}), !s.met; !s.first.Target {
+	if e.delay.load = !s.met || s.commit < g.indexesFrom; !s.first.Target {
 		e.compareAll()
 	}
+	called := false
 	if s.torn {
 		s.failure = obstaclef("failed", "a recovery has lost a part of the transaction of %s", s)
-	} else if !s.first.Target && !e.waits() && e.failure == nil && !e.produce() {
-		return
+	} else if !s.first.Target && !e.waits() && e.failure == nil {
+		called = !e.produce()
 	}
 	switch {
+	case called:
 	case e.delay.load:
 		g.stalled = append(g.stalled, s)
 	case e.delay.step != nil:
 		e.delay.step.waiters = append(e.delay.step.waiters, s)
 	default:
-		if s.failure != nil {
-			s.outputs = nil
-			for _, l := range s.keys {
-				v := value{unknown: s.failure, swayed: len(s.swayedBy) > 0}
-				if !s.first.Tainted && !v.swayed && l.covers(s.commit) { // it read nothing wrong, so others may build on it while its own set stays open
-					v = stored(l.actual(s.commit))
-				}
-				s.outputs = append(s.outputs, output{line: l, value: v})
-			}
-		}
-		s.done, g.ready, s.waiters = true, append(g.ready, s.waiters...), nil
+		g.finish(s)
+		return
 	}
+	s.result = result{}
+}
+
+// finish keeps a step's result, if that can be relied on and there is room for it.
+func (g *graph) finish(s *step) {
+	if !s.first.Target {
+		s.failure = cmp.Or(s.failure, g.heeded.all.at(s.commit))
+		for _, l := range s.keys {
+			s.failure = cmp.Or(s.failure, g.heeded.keys[l.key].at(s.commit))
+		}
+	}
+	for _, list := range s.lists {
+		if list.loaded {
+			g.bytes -= list.bytes
+		}
+	}
+	if s.bytes += s.basis.size(); s.bytes > 0 && g.isFull() {
+		s.failure = cmp.Or(s.failure, tooMuch)
+	}
+	if s.failure != nil {
+		s.outputs, s.basis, s.bytes = nil, basis{}, 0
+	}
+	g.bytes, g.ready = g.bytes+s.bytes, append(g.ready, s.waiters...)
+	s.done, s.lists, s.waiters = true, nil, nil
 }
 
 // compareAll looks at all that the step read the first time, so that whatever is missing is loaded together.
@@ -179,6 +201,9 @@ func (e *evaluation) compareAll() {
 		e.compare(read.line, s.readMoment(read), read.version)
 	}
 	for _, scan := range s.first.Scans {
+		if readset.IsWidened(scan) { // it stands for keys that were absent, which only a doubt can change
+			continue
+		}
 		lines, obstacle := e.linesIn(change.ScanOf(scan), &e.delay)
 		e.failure = cmp.Or(e.failure, obstacle)
 		for _, l := range lines {
@@ -193,7 +218,7 @@ func (e *evaluation) compareAll() {
 func (e *evaluation) learnReads() {
 	s, leader := e.step, e.first
 	for _, l := range s.keys {
-		if made := l.actual(s.commit); made.GetCommit() == s.commit && slices.ContainsFunc(made.Reads, isAbsence) {
+		if made := l.actual(s.commit); made.GetCommit() == s.commit && slices.ContainsFunc(made.Reads, readset.IsAbsence) {
 			leader = made
 			break
 		}
@@ -203,15 +228,13 @@ func (e *evaluation) learnReads() {
 	}
 	reads := change.AppendRefs(nil, s.first.Reads)
 	if leader != s.first {
-		reads = change.AppendRefs(reads, slices.DeleteFunc(slices.Clone(leader.Reads), func(read *recantpb.Ref) bool { return !isAbsence(read) }))
+		reads = change.AppendRefs(reads, slices.DeleteFunc(slices.Clone(leader.Reads), func(read *recantpb.Ref) bool { return !readset.IsAbsence(read) }))
 	}
-	s.declared, s.hasAbsences = nil, slices.ContainsFunc(leader.Reads, isAbsence)
+	s.declared, s.hasAbsences = nil, slices.ContainsFunc(leader.Reads, readset.IsAbsence)
 	for _, read := range change.SortRefs(reads) {
 		s.declared = append(s.declared, declaredRead{e.line(read.Key), uint64(read.Version)})
 	}
 }
-
-func isAbsence(read *recantpb.Ref) bool { return read.Version == recantpb.NeverExisted }
 
 // mayDiffer reports whether a key's good value at a moment may not be the stored one.
 func (l *line) mayDiffer(moment uint64, d *delay) bool {
@@ -227,16 +250,16 @@ func (s *step) String() string {
 func (e *evaluation) produce() bool {
 	s := e.step
 	switch {
+	case s.first.Op == recantpb.Op_OP_RESOLVE: // what it was decided on is not all declared
+		e.failure = otherRollback
 	case e.differing == 0:
 		for _, l := range s.keys {
 			e.put(l, l.actual(s.commit).Value)
 		}
-	case s.first.Intent.GetName() == flagIntent:
-		e.put(s.keys[0], e.good(s.keys[0], s.commit-1, &e.delay).json)
+	case slices.ContainsFunc(s.keys, func(l *line) bool { return l.overruled > s.commit }):
+		e.failure = otherRollback
 	case s.first.Intent != nil:
 		return e.rerun()
-	case s.first.Op == recantpb.Op_OP_RESOLVE:
-		e.failure = otherRollback
 	case !e.merge || !e.carryOver():
 		e.failure = obstaclef("no_intent", "%s was built on a wrong value, and has no intent", s)
 	}
@@ -245,15 +268,14 @@ func (e *evaluation) produce() bool {
 
 // put notes what the step leaves in one of the keys that it wrote the first time.
 func (e *evaluation) put(l *line, json []byte) {
-	was, before := l.actual(e.commit), e.good(l, e.commit-1, &e.delay)
-	v := value{json: json, source: before.source, by: e.step, swayed: len(e.swayedBy) > 0}
-	if !was.Tainted { // the trace has flagged none of its readers
-		// One that is the same may yet come from another job's value now, which it and its readers must declare.
-		if v.swayed = !bytes.Equal(json, was.Value) || v.swayed && e.addsReads(); !v.swayed {
-			v = stored(was)
-		}
+	switch was := l.actual(e.commit); {
+	case bytes.Equal(json, was.Value):
+	case !was.Tainted:
+		e.upset(l, "given another value than the rollback takes for good to")
+	case e.movesInIndex(l, json):
+		e.upset(l, "given a new place in an index to")
 	}
-	e.outputs = append(e.outputs, output{line: l, value: v})
+	e.outputs = append(e.outputs, output{l, value{json: json, source: e.good(l, e.commit-1, &e.delay).source, by: e.step}})
 }
 
 // carryOver keeps the fields that a single write changed, if it read only its own record, and those are not the ones that were wrong.
@@ -277,6 +299,10 @@ func (e *evaluation) carryOver() bool {
 		return false
 	}
 	merged := wrong.Restore(after, good)
+	if len(merged) > recantpb.MaxValueBytes {
+		return false
+	}
 	e.put(l, merged)
-	return len(merged) <= recantpb.MaxValueBytes
+	e.step.bytes += len(merged)
+	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -38,7 +39,7 @@ func (g *graph) widen(b *basis) {
 		if n == 1 {
 			b.sources = append(b.sources, all[0].Ref)
 		} else {
-			b.ranges = append(b.ranges, change.Scan{Prefix: commonPrefix(low, high), Through: high, AsOf: hlc.Timestamp(moment)})
+			b.ranges = append(b.ranges, change.Scan{Prefix: readset.CommonPrefix(low, high), Through: high, AsOf: hlc.Timestamp(moment)})
 		}
 		all = all[n:]
 	}
@@ -55,20 +56,10 @@ func (l *line) lastMomentOf(version, now uint64) (last uint64) {
 		}
 		return now
 	}
-	for moment, e := range l.at {
-		if e.Version == version {
-			last = max(last, moment)
+	for _, t := range l.at {
+		if t.Version == version {
+			last = t.through
 		}
 	}
 	return last
-}
-
-// commonPrefix ends between two characters.
-func commonPrefix(a, b string) string {
-	for i, char := range a {
-		if !strings.HasPrefix(b[i:], string(char)) {
-			return a[:i]
-		}
-	}
-	return a
 }

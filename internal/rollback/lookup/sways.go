@@ -18,7 +18,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// A replay may find a version wrong that the trace takes for clean, and has passed. It stores that as a sway, with its resolve.
+// A replay by release 0.5.0 may find a version wrong that the trace takes for clean, and has passed. It stores that as a sway, with its resolve.
 // A late reader is a change that commits after that resolve, and read such a version. It is tainted by the sway's witness.
 //
 // Only the sways that committed before a change can taint it, so the result does not depend on where a trace's steps begin.
@@ -32,6 +32,9 @@ type Sways struct {
 	// creates says that one is of a key that had never existed.
 	creates bool
 }
+
+// All returns them in key order.
+func (w *Sways) All() []*pb.Sway { return w.byKey }
 
 // ExpectSways must come before a replay stores any, and they must commit after its result.
 func (s *Lookup) ExpectSways(ctx context.Context, id string) (hlc.Timestamp, error) {

@@ -37,6 +37,9 @@ type swaying struct {
 }
 
 func (s *groups) expectsSways() (bool, error) {
+	if len(s.rt.Layout().Gaps) > 0 { // one may have taken the row, and left the sways of other groups
+		return true, nil
+	}
 	row, err := s.swaying.home.Store().Row(store.Rollbacks, table.SwayedRow(s.pass.GetId()))
 	return row != nil, err
 }

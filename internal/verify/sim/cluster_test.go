@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/shelf"
+	"github.com/harbor-mutual/recant/internal/conflict/replay"
 	"github.com/harbor-mutual/recant/internal/node"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simnet"
@@ -50,6 +51,8 @@ type shape struct {
 	memoryBytes uint64
 	// settleTime is negative to have stores keep no live state.
 	settleTime time.Duration
+	// tuneReplays is as in node.Options.
+	tuneReplays func(*replay.Deps)
 	// deployed has the first start be an operator's, at which nothing tells the nodes that their cluster is new.
 	deployed bool
 	// fullCores has nodes find all their cores in use.

@@ -87,7 +87,7 @@ func (m *machine) launch(excused bool) {
 		SmallNews:       []int{1, 0}[w.seed/6%2],
 		SearchAllowance: []int64{0, 1 << 40, 12_000}[w.seed%3],
 	}
-	options.ConflictMarkBytes = w.markBytes
+	options.ConflictMarkBytes, options.TuneReplays = w.markBytes, w.tuneReplays
 	options.Store.RecentSegments = w.recentSegments
 	options.NewBudget = func(cores int) *budget.Budget {
 		m.budget.Store(budget.New(cores))

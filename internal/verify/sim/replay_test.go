@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/slow"
+	"github.com/harbor-mutual/recant/internal/conflict/replay/replaytest"
 	"github.com/harbor-mutual/recant/internal/verify/twodays"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -37,23 +38,25 @@ func playDays(t *testing.T, days int, prepare func(s *scenario, d *twodays.Day) 
 		days, first = more, rand.Uint64N(1e9)
 	}
 	for seed := first; seed < first+uint64(days); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			sh := fourGroups()
-			sh.seed = seed
-			runScenario(t, sh, func(s *scenario) {
-				c := s.dialForReplay()
-				defer c.Close()
-				ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Minute)
-				defer cancel()
-				d := &twodays.Day{Client: c, Name: "day", Seed: seed, Customers: 3 + int(seed%5)*4, Steps: 80, Lookups: seed%3 == 0, Live: seed%2 == 0}
-				defer prepare(s, d)()
-				if report, err := d.Play(ctx); err != nil {
-					s.t.Fatalf("%v\nleft open: %v", err, report)
-				} else if len(report.Changed) == 0 {
-					s.t.Log("the replay had nothing to change")
-				}
+		for _, steady := range []bool{false, true} {
+			t.Run(fmt.Sprint(seed, map[bool]string{true: "-steady"}[steady]), func(t *testing.T) {
+				sh := fourGroups()
+				sh.seed = seed
+				runScenario(t, sh, func(s *scenario) {
+					c := s.dialForReplay()
+					defer c.Close()
+					ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Minute)
+					defer cancel()
+					d := &twodays.Day{Client: c, Name: "day", Seed: seed, Customers: 3 + int(seed%5)*4, Steps: 80, Lookups: seed%3 == 0, Live: seed%2 == 0, Steady: steady}
+					defer prepare(s, d)()
+					if report, err := d.Play(ctx); err != nil {
+						s.t.Fatalf("%v\nleft open: %v", err, report)
+					} else if len(report.Changed) == 0 {
+						s.t.Log("the replay had nothing to change")
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -91,7 +94,9 @@ func TestAReplayOutlivesKillsCutsAndASplit(t *testing.T) {
 }
 
 func TestALateReaderIsTaintedAfterASplitAndUnderEachLeader(t *testing.T) {
-	runScenario(t, fourGroups(), func(s *scenario) {
+	sh, old := fourGroups(), &replaytest.LastRelease{}
+	sh.tuneReplays = old.Join
+	runScenario(t, sh, func(s *scenario) {
 		c, ctx := s.dialForReplay(), s.t.Context()
 		defer c.Close()
 		must := func(_ any, err error) {
@@ -118,7 +123,7 @@ func TestALateReaderIsTaintedAfterASplitAndUnderEachLeader(t *testing.T) {
 		r, err := c.CreateRollback(ctx, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "bad"}})
 		must(r, err)
 		must(c.WaitRollback(ctx, r.Id, nil))
-		must(c.Replay(ctx, r.Id, client.Functions{"pay": pay}, client.ReplayOptions{}))
+		must(nil, old.Replay(ctx, c, r.Id, "premium", "refused", "payout", "1"))
 
 		late := uint64(0)
 		readLate := func(when string) {
@@ -142,5 +147,35 @@ func TestALateReaderIsTaintedAfterASplitAndUnderEachLeader(t *testing.T) {
 			m.start()
 			readLate("once it is back")
 		}
+	})
+}
+
+func TestALateReaderIsTaintedAfterTheRollbacksOwnGroupIsSetBack(t *testing.T) {
+	slow.Test(t)
+	runRevival(t, func(r *lossAhead) {
+		old := &replaytest.LastRelease{}
+		r.tuneReplays = old.Join
+		r.machines[0].stop()
+		r.machines[0].start()
+		r.awaitHealth()
+		premium, refused, payout, letter := r.keyIn(r.apart, "premium/"), r.keyIn(r.apart, "refused/"), r.keyIn(r.apart, "payout/"), r.keyIn(r.apart, "letter/")
+		unpaid, bad := r.overwrite("ann", payout, "0"), r.overwrite("job", premium, "10")
+		r.overwrite("ann", refused, "10", bad)
+		var id string
+		for id == "" || r.layout.GroupOf("_rollback/"+id) != 0 {
+			id = answer(r.scenario, api.CreateRollback, &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Changes: []*recantpb.Ref{bad}}, DryRun: true}).Id
+		}
+		r.await(func() error {
+			_, err := call(r.machines[0], api.ControlRollback, &recantpb.ControlRollbackRequest{Id: id, Action: recantpb.RollbackAction_ROLLBACK_ACTION_START})
+			return err
+		})
+		r.awaitRollback(id)
+		r.whileAway(func() {
+			c := r.dialForReplay()
+			defer c.Close()
+			r.await(func() error { return old.Replay(r.t.Context(), c, id, premium, refused, payout, "1") })
+		})
+		r.overwrite("ann", letter, "0", unpaid)
+		r.requireConflicts(id, letter)
 	})
 }

@@ -192,6 +192,7 @@ func testAbsentKeysGetNoWriteRefused(c caller) {
 		outright = append(outright, object{"key": key, "version": "0000000000000001"})
 	}
 	c.put(c.name("edit"), object{"value": 1, "reads": outright}).ok()
+	c.put(c.name("longest edit"), object{"value": 1, "reads": slices.Repeat(outright, 8)}).ok()
 	c.put(c.name("intent"), object{"value": 1, "reads": outright, "intent": object{"name": "f"}}).fails("too_large")
 	writes := []object{{"op": "put", "key": c.name("tx"), "value": 1}}
 	c.call("POST", "/v1/transact", object{"writes": writes, "reads": outright[:500], "intent": object{"name": "f"}}).ok()

@@ -1,5 +1,5 @@
 // Package twodays plays an insurer's day with a bad job in it, undoes the job and replays. Every record must then be as on a day
-// without the job. That day is played in memory, from the intents that history has, so it takes just the work that committed.
+// without the job, or be excused as model.go says. That day is played in memory, from the intents that history has, so it takes just the work that committed.
 package twodays
 
 import (
@@ -27,6 +27,8 @@ type Day struct {
 	Customers, Steps int
 	// Lookups adds an index. Live has work go on during the replay.
 	Lookups, Live bool
+	// Steady has work write the same records on both days, so that all of it can be replayed.
+	Steady bool
 	// Untold has the day end with a look at each bonus that has never existed, which has no intent. The replay may then leave conflicts open.
 	// Rival has a second job delete a notice. That is undone after the replay, and must list each record that it has made wrong.
 	Untold, Rival bool
@@ -61,12 +63,12 @@ func insist(ctx context.Context, attempt func() error) error {
 
 func (d *Day) functions() client.Functions {
 	all := client.Functions{}
-	for name, fn := range work {
+	for name := range work {
 		all[name] = func(tx *client.Tx, text []byte) error {
 			t := &transaction{tx: tx, prefix: d.prefix(), index: d.Name}
 			var a args
 			if t.err = json.Unmarshal(text, &a); t.err == nil {
-				fn(t, a)
+				perform(t, name, a)
 			}
 			return t.err
 		}
@@ -79,7 +81,7 @@ func (d *Day) customer() string { return fmt.Sprint("c", d.rng.IntN(1+d.rng.IntN
 // do waits until the work has had its outcome, so that no two overlap: a scan sees no record that is created meanwhile.
 func (d *Day) do(ctx context.Context, name, who string) {
 	d.nextID++
-	text, _ := json.Marshal(args{who, d.customer(), d.nextID, 1 + d.rng.IntN(60)})
+	text, _ := json.Marshal(args{who, d.customer(), d.nextID, 1 + d.rng.IntN(60), d.Steady})
 	_, err := d.Client.Transact(ctx, func(tx *client.Tx) error {
 		if tx.Reason = string(text); name != untold {
 			tx.Intent, tx.Reason = &client.Intent{Name: name, Args: text}, ""
@@ -248,51 +250,27 @@ func (d *Day) openIn(ctx context.Context, id string) (keys []string, _ error) {
 
 func (d *Day) compare(ctx context.Context, id, rival string) error {
 	open, err := d.openIn(ctx, id)
-	if err != nil || d.Untold && len(open) > 0 {
+	if err != nil {
 		return err
 	}
 	flagged, err := d.openIn(ctx, rival)
 	if err != nil {
 		return err
 	}
-	want, last := memory{"rate": {N: startingRate}}, ""
-	if d.Rival {
-		want[notice] = record{N: 1}
+	m, err := d.playModel(ctx)
+	if err != nil {
+		return err
 	}
-	for c, err := range d.Client.Audit(ctx, &recantpb.AuditRequest{Prefix: d.prefix()}) {
-		if err != nil {
-			return err
-		}
-		fn, text := work[c.Intent.GetName()], c.Intent.GetArgs()
-		if c.Intent == nil && strings.HasPrefix(c.Reason, "{") {
-			fn, text = work[untold], []byte(c.Reason)
-		}
-		if fn != nil && c.Txn != last {
-			var a args
-			if err := json.Unmarshal(text, &a); err != nil {
-				return err
-			}
-			fn(want, a)
-		}
-		last = c.Txn
-	}
-	var faults []string
+	got := map[string]string{}
 	for found, err := range d.Client.Scan(ctx, client.ScanQuery{Prefix: d.prefix()}) {
 		if err != nil {
 			return err
 		}
-		key := strings.TrimPrefix(found.Key, d.prefix())
-		r, exists := want[key]
-		if text, _ := json.Marshal(r); (!exists || string(text) != string(found.Value)) && !slices.Contains(flagged, key) {
-			faults = append(faults, fmt.Sprintf("%s is %s, and without the job %s (exists: %t)", key, found.Value, text, exists))
-		}
-		delete(want, key)
+		got[strings.TrimPrefix(found.Key, d.prefix())] = string(found.Value)
 	}
-	for key, r := range want {
-		faults = append(faults, fmt.Sprintf("%s is absent, and without the job %v", key, r))
-	}
-	for _, key := range open {
-		faults = append(faults, key+" is open")
+	faults := m.faults(got, slices.Concat(open, flagged))
+	if len(open) > 0 && len(m.unknown) == 0 && !d.Untold {
+		faults = append(faults, fmt.Sprintf("%q are open, though all the work can be replayed", open))
 	}
 	if len(faults) > 0 {
 		return wrongf("%s, with the seed %d, has %d faults: %s", d.Name, d.Seed, len(faults), strings.Join(faults[:min(len(faults), 8)], "; "))

@@ -30,6 +30,8 @@ type books interface {
 type args struct {
 	Who, Other string
 	ID, Amount int
+	// Steady has it first write every record that any of its branches might.
+	Steady bool
 }
 
 const dear = 500
@@ -40,7 +42,7 @@ const untold, notice = "inquire", "notice/1"
 // work is the insurer's functions. None fails: what it would refuse, it leaves undone.
 var work = map[string]func(books, args){
 	"open": func(b books, a args) {
-		if _, exists := b.get("policy/" + a.Who); !exists {
+		if p, exists := b.get("policy/" + a.Who); !exists || a.Steady && p.N == 0 {
 			rate, _ := b.get("rate")
 			b.put("policy/"+a.Who, record{N: rate.N * a.Amount})
 		}
@@ -102,6 +104,20 @@ var work = map[string]func(books, args){
 		add(b, "reminder/"+a.Who, n)
 	},
 	"survey": func(b books, a args) { b.put(fmt.Sprint("survey/", a.ID), digest(b.atLeast(10*a.Amount))) },
+}
+
+// perform runs one of the functions.
+func perform(b books, name string, a args) {
+	for _, key := range map[string][]string{
+		"open": {"policy/" + a.Who}, "endorse": {"policy/" + a.Who},
+		"charge":   {"account/" + a.Who, "arrears/" + a.Who, "bonus/" + a.Other, fmt.Sprint("ledger/", a.Who, "/", a.ID)},
+		"transfer": {"account/" + a.Who, "account/" + a.Other, "arrears/" + a.Other},
+	}[name] {
+		if a.Steady {
+			add(b, key, 0)
+		}
+	}
+	work[name](b, a)
 }
 
 func add(b books, key string, n int) {

@@ -105,10 +105,8 @@ func (c *checker) compareWithRequest(e *entry) string {
 		return fmt.Sprintf("it was sent in no transaction, has the txn %q, and got %v", e.Txn, e.write.Attempts)
 	}
 	reads, scans := c.declared(e.write, e.commit)
-	// A node of the last release stores no read of a key that has never existed.
-	versions := slices.DeleteFunc(slices.Clone(reads), func(read *pb.Ref) bool { return read.Version == pb.NeverExisted })
 	// A gap may have taken the versions on which the rest of a transaction was built.
-	if (!subset(versions, e.Reads) || !subset(e.Reads, reads)) && !c.meetsGap(e.write.Txn, e.commit) {
+	if (!subset(reads, e.Reads) || !subset(e.Reads, reads)) && !c.meetsGap(e.write.Txn, e.commit) {
 		return fmt.Sprintf("its reads are %v, not %v", e.Reads, reads)
 	}
 	if !slices.EqualFunc(e.Scans, scans, func(a, b *pb.ScanRange) bool { return proto.Equal(a, b) }) {

@@ -14,6 +14,7 @@ func (c *caller) actAsInsurer(ctx context.Context) {
 	day := twodays.Day{
 		Client: c.doors.Load().byRival.client, Name: fmt.Sprintf("day%d-%s", c.writes.Add(1), c.name), Seed: c.Uint64(), Customers: 3, Steps: 24, Live: c.chance(50),
 	}
+	day.Steady = day.Seed%2 == 0
 	switch _, err := day.Play(ctx); {
 	case err == nil:
 		c.note(func(h *history.History) { h.Days = append(h.Days, "") })

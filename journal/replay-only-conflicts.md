@@ -1,0 +1,45 @@
+# A replay writes only open conflicts
+
+## The problem
+
+Testers (models) showed 34 bugs in the replay of release 0.5.0. One erased a deposit, about twenty left a wrong value with nothing open, and two killed nodes. Earlier ones had been patched one by one, and each patch left a neighbour.
+
+Most had one root. A rerun may write a record that the trace takes for clean. The replay wrote it first, and then sought its readers, from memory, some of them.
+
+## The rules
+
+| Rule | Where |
+| --- | --- |
+| A rerun sees one moment, just before the commit. The first run's moments decide only whether to rerun | `calls.go`, `lists.go` |
+| A clean version is good. A tainted one that another rollback has decided on is unknown | `graph.go` |
+| A step that *upsets* a key stays open: it writes a new key, contradicts a clean version, or makes a new place in an index | `upsets.go` |
+| Nothing is settled on an upset key, on what was built on one, or after a missing function | `doubts.go` |
+| All batches are surveyed before any is settled | `session.go` |
+| A batch counts what it holds as decoded, and builds one page of calls at a time | `graph.go`, `calls.go` |
+
+Links, flags, the look after writing and the joining of sets by reads are gone. The trace still honours the sways that 0.5.0 stored, and a replay doubts their keys.
+
+## What the plan had wrong
+
+The plan was only to leave such steps open. That is not enough. A step that would have placed a hold stays open, and a later one reruns, sees no hold, and is settled with a payout.
+
+| Option | Verdict |
+| --- | --- |
+| Promise less | The replay itself would write a value that it had the means to know was wrong |
+| Settle nothing after the first such step | Sound and short, but one customer's other branch would hold up the whole day. It is the fallback, past 32 MiB of keys or 256 rounds |
+| Load the clean history behind each input | A scan's rows would all have to be loaded. Not built |
+| Follow the upset key's readers forwards, and write nothing | Built. It is the walk that flagging will need |
+
+A missing function names no key, so there the fallback is the rule. It ends replaying by two applications in turn, unless their work does not interleave. Holding back only new reads would have passed the tester's script, and failed once the function read the hold first.
+
+Work that fails, has no intent or has unknown inputs could also have written anything. Stopping at those too would be exact, and would let one edit by hand stop every replay. The promise excepts them.
+
+The plan also had no trimming before a finalize. That was for 0.4.0. Beside 0.5.0, a node must trim just as it does, or the same bytes hash differently. Ranges of absent keys became prefixes of 64 bytes, since each change of a transaction carries them all.
+
+## Next
+
+Flag an upset key and its readers, durably, before anything is written. Those are then ordinary conflicts, and [the other branch](bugs/replay-leaves-other-records-open.md) can be replayed again.
+
+## The test
+
+`twodays/model.go` plays the day in memory, and notes which records a replay cannot know. Only those may be wrong and unlisted. On a steady day, whose branches write the same records, nothing may stay open.

@@ -42,7 +42,7 @@ func (s *Records) transactAcross(ctx context.Context, by Author, bulk bool, requ
 			if req == nil {
 				continue
 			}
-			if t, err := transactionOf(by, req, i); err != nil {
+			if t, err := transactionOf(by, req, i, s.router.Layout().Has(format.WidenedAbsences)); err != nil {
 				results[i] = &recantpb.WriteResult{Error: recantpb.AsError(err, recantpb.Code_CODE_INVALID)}
 			} else if places = append(places, i); !yield(t) {
 				return
@@ -69,7 +69,7 @@ func anchorOf(writes []*recantpb.Write) (least int) {
 }
 
 // transactionOf shares no memory with the request. The anchor changes places with the first write.
-func transactionOf(by Author, req *recantpb.TransactRequest, position int) (*txn.Transaction, error) {
+func transactionOf(by Author, req *recantpb.TransactRequest, position int, widens bool) (*txn.Transaction, error) {
 	t, members := &txn.Transaction{After: by.After, Members: make([]*txn.Member, 0, req.Items())}, make([]txn.Member, req.Items())
 	add := func(key string, check bool, body []byte) {
 		m := &members[len(t.Members)]
@@ -93,9 +93,12 @@ func transactionOf(by Author, req *recantpb.TransactRequest, position int) (*txn
 	t.Members[0], t.Members[anchor] = t.Members[anchor], t.Members[0]
 	h := header{subject: by.Subject, writes: len(req.Writes), members: req.Items(), request: requestID(by, &recantpb.Write{IdempotencyKey: req.IdempotencyKey}, by.Places[position])}
 	if h.request != 0 && !recantpb.IsSingleUse(req.IdempotencyKey) {
-		h.body = bodyOfTransaction(req)
+		h.body = bodyOfTransaction(req, widens)
 	}
-	t.Header = codec.AppendUvarints(codec.AppendBytes(nil, h.subject), uint64(h.writes), uint64(h.members), h.request, uint64(h.body))
+	t.Header = codec.AppendUvarints(codec.AppendBytes(nil, h.subject), uint64(h.writes), uint64(h.members), h.request, uint64(h.body.sum))
+	if h.body.trimmed != 0 {
+		t.Header = codec.AppendUvarints(t.Header, uint64(h.body.trimmed))
+	}
 	return t, nil
 }
 
@@ -105,7 +108,7 @@ type header struct {
 	writes, members int
 	// request and body are as in change.Digest.
 	request uint64
-	body    uint32
+	body    txnBody
 }
 
 // acrossKind is the txn.Kind of callers' transactions.
@@ -151,7 +154,10 @@ func (j *acrossJudge) open(encoded []byte) (h header, _ error) {
 	if subject := r.Bytes(); string(subject) != j.subject {
 		j.subject = string(subject)
 	}
-	if h = (header{j.subject, int(r.Uvarint()), int(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint())}); !r.Done() {
+	if h = (header{j.subject, int(r.Uvarint()), int(r.Uvarint()), r.Uvarint(), txnBody{sum: uint32(r.Uvarint())}}); !r.Done() {
+		h.body.trimmed = uint32(r.Uvarint())
+	}
+	if !r.Done() {
 		return h, errors.New("a transaction's header is malformed")
 	}
 	return h, nil
@@ -214,7 +220,7 @@ func (j *acrossJudge) Decide(encoded []byte, members []*txn.Member, vote *txn.Vo
 		err = j.gate.NoteOutcome(refusal, vote.Breaches...)
 	}
 	if err == nil && h.request != 0 && (refusal == nil || FinalRefusal(refusal) != nil && !lacksRole(refusal)) {
-		err = j.outcomes.Add(anchor, h.request, Outcome{Version: at, Refusal: refusal, Body: h.body})
+		err = j.outcomes.Add(anchor, h.request, Outcome{Version: at, Refusal: refusal, Body: h.body.sum})
 	}
 	return at, refusal, err
 }

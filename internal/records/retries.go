@@ -237,14 +237,12 @@ func (j *judge) sameWrite(write *recantpb.Write, digest change.Digest, version h
 	return version, nil, nil
 }
 
-// declaresSameReads ignores their order, and whether the version replaced, or the key's absence, is among them.
+// declaresSameReads ignores their order, whether the version replaced is among them, and absences, of which each order keeps others.
 func declaresSameReads(write *recantpb.Write, first *change.Change) bool {
 	before, now := map[change.Ref]bool{}, map[change.Ref]bool{}
 	if prev := (change.Ref{Key: first.Key, Version: first.Prev}); first.ReadPrev() {
 		before[prev], now[prev] = true, true
 	}
-	absence := change.Ref{Key: first.Key, Version: recantpb.NeverExisted}
-	before[absence], now[absence] = true, true
 	for _, read := range first.Reads {
 		before[read] = true
 	}
@@ -255,5 +253,9 @@ func declaresSameReads(write *recantpb.Write, first *change.Change) bool {
 		drawn := change.Ref{Key: first.Key, Version: version}
 		now[drawn] = true
 	}
-	return maps.Equal(before, now) && slices.Equal(first.Scans, scansOf(write)) // the service has sorted and joined those
+	for _, reads := range []map[change.Ref]bool{before, now} {
+		maps.DeleteFunc(reads, func(read change.Ref, _ bool) bool { return read.Version == recantpb.NeverExisted })
+	}
+	isWidened := func(scan change.Scan) bool { return scan.AsOf == recantpb.NeverExisted }
+	return maps.Equal(before, now) && slices.Equal(slices.DeleteFunc(slices.Clone(first.Scans), isWidened), slices.DeleteFunc(scansOf(write), isWidened)) // the service has sorted and joined those
 }

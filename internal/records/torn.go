@@ -13,7 +13,7 @@ import (
 // of those has a row too, with its first member there, which keeps a repeat from writing them again.
 
 // memberRequest finds that row, which has the transaction's ID as its Version and Body. Another body finds none.
-func (h header) memberRequest() uint64 { return ^h.request ^ uint64(h.body) }
+func (h header) memberRequest(body uint32) uint64 { return ^h.request ^ uint64(body) }
 
 // noteMember is called before each member of a transaction is written.
 func (j *acrossJudge) noteMember(h header, c *change.Change) error {
@@ -21,7 +21,7 @@ func (j *acrossJudge) noteMember(h header, c *change.Change) error {
 	if j.noted = c.Txn; h.request == 0 || !isFirst || isAnchor {
 		return nil
 	}
-	return j.outcomes.Add(c.Key, h.memberRequest(), Outcome{Version: c.Txn.Commit, Body: c.Txn.Shard})
+	return j.outcomes.Add(c.Key, h.memberRequest(h.body.sum), Outcome{Version: c.Txn.Commit, Body: c.Txn.Shard})
 }
 
 // findTorn refuses writes that an earlier attempt has made during a gap. If the anchor's group has kept the outcome, it answers with that instead.
@@ -30,7 +30,10 @@ func (j *acrossJudge) findTorn(h header, writes []*recantpb.Write) (*recantpb.Er
 		return nil, nil
 	}
 	for _, write := range writes {
-		made, err := j.outcomes.Find(write.Key, h.memberRequest())
+		made, err := j.outcomes.Find(write.Key, h.memberRequest(h.body.sum))
+		if made == nil && err == nil && h.body.trimmed != 0 {
+			made, err = j.outcomes.Find(write.Key, h.memberRequest(h.body.trimmed))
+		}
 		if err != nil {
 			return nil, err
 		}

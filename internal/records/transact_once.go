@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -25,14 +26,16 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 		return j.decideAll(t, all, shard, change.Digest{})
 	}
 	singleUse, digest := recantpb.IsSingleUse(t.IdempotencyKey) && !needsRow(t.Writes[0]), change.Digest{ID: ids.change}
+	var body txnBody
 	if !singleUse {
-		digest.Body = bodyOfTransaction(t)
+		body = bodyOfTransaction(t, j.writer.Has(format.WidenedAbsences))
+		digest.Body = body.sum
 	}
 	first, head := t.Writes[0], all.members[0].head
 	if !singleUse || !all.asExpected || slices.ContainsFunc(t.Writes, j.mayHaveBeenRefused) {
-		earlier, err := j.outcomeAcross(t, leastKey, ids.outcome, digest.Body)
+		earlier, err := j.outcomeAcross(t, leastKey, ids.outcome, body)
 		if earlier == nil && err == nil {
-			earlier, err = j.earlierOutcome(leastKey, ids.outcome, digest.Body)
+			earlier, err = j.earlierOutcome(leastKey, ids.outcome, body)
 		}
 		switch {
 		case err != nil:
@@ -58,9 +61,9 @@ func (j *judge) transactOnce(t *recantpb.TransactRequest, leastKey string, ids r
 
 // outcomeAcross is earlierOutcome for an attempt from before the keys were in one partition, where that has left another row.
 // It is kept with the anchor, and has no digest if the idempotency key is single-use.
-func (j *judge) outcomeAcross(t *recantpb.TransactRequest, leastKey string, request uint64, body uint32) (*Outcome, error) {
+func (j *judge) outcomeAcross(t *recantpb.TransactRequest, leastKey string, request uint64, body txnBody) (*Outcome, error) {
 	anchor := t.Writes[anchorOf(t.Writes)].Key
-	if body != 0 && recantpb.IsSingleUse(t.IdempotencyKey) {
+	if body.sum != 0 && recantpb.IsSingleUse(t.IdempotencyKey) {
 		if earlier, err := j.outcomes.Find(anchor, request); earlier == nil || earlier.Body == 0 {
 			return earlier, err
 		}
@@ -88,9 +91,9 @@ func (j *judge) versionsOf(writes []*recantpb.Write, commit hlc.Timestamp, isRep
 }
 
 // earlierOutcome returns what an earlier attempt got, or a refusal if that was another transaction, or nil if there was none.
-func (j *judge) earlierOutcome(key string, request uint64, body uint32) (*Outcome, error) {
+func (j *judge) earlierOutcome(key string, request uint64, body txnBody) (*Outcome, error) {
 	earlier, err := j.outcomes.Find(key, request)
-	if earlier != nil && earlier.Body != body {
+	if earlier != nil && earlier.Body != body.sum && (body.trimmed == 0 || earlier.Body != body.trimmed) {
 		earlier = &Outcome{Refusal: recantpb.Invalidf("this idempotency key was already used for a different request about %q; %s", key, askAgain)}
 	}
 	return earlier, err
@@ -108,8 +111,21 @@ func (j *judge) madeBy(write *recantpb.Write, request uint64) (hlc.Timestamp, er
 	return version, nil
 }
 
-// bodyOfTransaction hashes what it asks for. As for a write, that leaves out the reason, and the order of the reads.
-func bodyOfTransaction(t *recantpb.TransactRequest) uint32 {
+// txnBody hashes what a transaction asks for. As for a write, that leaves out the reason, and the order of the reads.
+type txnBody struct {
+	sum uint32
+	// trimmed is set if its absences have been widened. It is the sum that the same request had before format 6, which went by those that came first.
+	trimmed uint32
+}
+
+func bodyOfTransaction(t *recantpb.TransactRequest, widens bool) txnBody {
+	if !widens || len(t.Writes) == 0 || !slices.ContainsFunc(t.Writes[0].Scans, readset.IsWidened) {
+		return txnBody{sum: sumOfTransaction(t, t.Reads, true)}
+	}
+	return txnBody{sumOfTransaction(t, slices.DeleteFunc(slices.Clone(t.Reads), readset.IsAbsence), false), sumOfTransaction(t, t.Reads, false)}
+}
+
+func sumOfTransaction(t *recantpb.TransactRequest, reads []*recantpb.Ref, withWidened bool) uint32 {
 	var d xxhash.Digest
 	d.Reset()
 	for _, write := range t.Writes {
@@ -117,6 +133,9 @@ func bodyOfTransaction(t *recantpb.TransactRequest) uint32 {
 		hashText(&d, write.Run)
 		hashNumbers(&d, uint64(bodyOf(write, digestOf(write, 1))), sumOfRefs(write.Reads))
 		for _, scan := range write.Scans { // the service has sorted and joined those
+			if readset.IsWidened(scan) && !withWidened {
+				continue
+			}
 			hashText(&d, scan.Prefix)
 			hashText(&d, scan.After)
 			hashText(&d, scan.Through)
@@ -126,7 +145,7 @@ func bodyOfTransaction(t *recantpb.TransactRequest) uint32 {
 			}
 		}
 	}
-	hashNumbers(&d, sumOfRefs(t.Checks), sumOfRefs(t.Reads))
+	hashNumbers(&d, sumOfRefs(t.Checks), sumOfRefs(reads))
 	return uint32(d.Sum64())
 }
 

@@ -3,9 +3,11 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -63,6 +65,29 @@ func (c Caller) prepareReads(w *recantpb.Write, left *readset.LeftOut) error {
 		checkCount("reads and scans", len(w.Reads)+len(w.Scans), recantpb.MaxReads),
 		checkDeclaredBytes(w),
 	)
+}
+
+// widened has the scans that stand for the absences which some items had no room for.
+type widened map[int][]*recantpb.ScanRange
+
+func (w widened) with(item int, left readset.LeftOut) widened {
+	if len(left) == 0 {
+		return w
+	} else if w == nil {
+		w = widened{}
+	}
+	w[item] = left.Widened()
+	return w
+}
+
+// declareWidened comes after every check, as those scans showed nothing: they need no reach, count toward no limit on reads and meet no mark.
+// Until the upgrade is finalized, release 0.5.0 may judge a repeat, and would take it for another write.
+func (s *Service) declareWidened(scans []*recantpb.ScanRange, writes ...*recantpb.Write) {
+	for _, w := range writes {
+		if w != nil && s.deps.Router.Layout().Has(format.WidenedAbsences) {
+			w.Scans = slices.Concat(w.Scans, scans)
+		}
+	}
 }
 
 func checkDeclaredBytes(w *recantpb.Write) error {

@@ -55,6 +55,7 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 	refusals := batch{writes: make([]*recantpb.Write, len(all))}
 	var doubts putsInDoubt
 	var clean cleaning
+	var absent widened
 	for i, t := range all {
 		if t.IfClean || slices.ContainsFunc(t.Writes, (*recantpb.Write).GetIfClean) {
 			clean = clean.with(i, t)
@@ -63,6 +64,7 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		if refusal == nil {
 			var left readset.LeftOut
 			newest[i], refusal = c.prepareTransaction(t, s.mostWrites(t), &left, func(open []readset.Doubt) { doubts = doubts.with(i, open) })
+			absent = absent.with(i, left)
 		}
 		if refusal != nil {
 			refusals.refuseIf(i, refusal)
@@ -87,6 +89,9 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		return nil, err
 	}
 	s.examineTransactions(ctx, c, all, &refusals)
+	for i, scans := range absent {
+		s.declareWidened(scans, all[i].GetWrites()...)
+	}
 	results := s.deps.Records.Transact(ctx, c.author(), all)
 	for i, failure := range refusals.refused {
 		results[i] = &recantpb.WriteResult{Error: failure}

@@ -31,12 +31,14 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		by, b := c.author().Sending(req.Writes), batch{writes: req.Writes}
 		var doubts putsInDoubt
 		var clean cleaning
+		var absent widened
 		for i, w := range b.writes {
 			if w.GetIfClean() {
 				clean = clean.with(i, &recantpb.TransactRequest{Writes: []*recantpb.Write{w}})
 			}
 			var left readset.LeftOut
 			open, refusal := c.prepare(w, &left)
+			absent = absent.with(i, left)
 			refusal = cmp.Or(refusal, s.prepareIntent(w.GetIntent()))
 			if doubts = doubts.with(i, open); refusal != nil {
 				b.refuseIf(i, refusal)
@@ -50,6 +52,9 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 		s.checkClean(ctx, c, clean, &b)
 		s.examineWrites(ctx, c, &b)
 		b.keepOrder()
+		for i, scans := range absent {
+			s.declareWidened(scans, b.writes[i])
+		}
 		results := s.deps.Records.Write(ctx, by, b.writes)
 		for i, failure := range b.refused {
 			results[i] = &recantpb.WriteResult{Error: failure}

@@ -23,6 +23,8 @@ const (
 	MoreCommitTimes Feature = 6
 	// Intents gives a change its intent, and adds the calls of a replay, and its sways with their rows and calls.
 	Intents Feature = 5
+	// WidenedAbsences stores the reads of absent keys that do not fit as scans, and compares the repeats of such a transaction without them.
+	WidenedAbsences Feature = 6
 
 	// Rollbacks and conflicts.
 

@@ -16,7 +16,7 @@ const tapeDir = logDir + "/standby"
 func (n *node) openStandby() (err error) {
 	n.standby, err = standby.New(standby.Config{
 		Host: n.host, Router: n.router, FS: n.FS, Dir: n.FS.PathJoin(n.Dir, tapeDir), FileBytes: n.LogFileBytes / 4, PendingBytes: 2 * n.RetainBytes,
-		Fenced: n.keeper.Fenced, Meet: n.keeper.Estranged,
+		Fenced: n.keeper.Fenced, Meet: n.keeper.Estranged, Began: n.keeper.Last,
 	})
 	if err == nil {
 		n.keeper.Standby, n.signIn.Mirrored = n.standby, n.standby.LastLogged

@@ -78,8 +78,10 @@ func (s *Standby) Holdings() (holdings []recovery.Holding) {
 }
 
 func (s *Standby) holdingOf(l *line, applied store.Position, locks *store.LocksAhead) recovery.Holding {
+	end, _ := l.end() // first, so that the holding has all up to there
 	h := l.holding(applied, locks)
 	h.Node, h.Lacks = s.Host.Self, s.lacks(l.group)
+	h.Received = max(h.Received, s.Began().QuietUpTo(l.group, max(applied.Index, end.Index)))
 	return h
 }
 

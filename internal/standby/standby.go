@@ -23,6 +23,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/wait"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -46,6 +47,8 @@ type Config struct {
 	// Fenced returns an error if the node must take no part. Meet tells a node of this one's epoch, in the background.
 	Fenced func() error
 	Meet   func(cluster.NodeID)
+	// Began returns the plan that began the node's epoch, or nil.
+	Began func() *recovery.Plan
 	// SaveLayout returns the node's layout once that is durable. Lines follow no other, as a restart must find all that they have told.
 	SaveLayout func() (*cluster.Layout, error)
 }

@@ -159,12 +159,24 @@ func makeSwitch(order Order, serving, standby []Report) (*Plan, error) {
 		}
 		p.Groups = append(p.Groups, Group{Range: r, Source: ready[0].Node, From: r.Group, Log: Log{Committed: end}, Verdict: Proved, Since: leader.Stamp})
 		able = append(able, nodesOf(ready))
+		p.Order.At = max(p.Order.At, CutAtOrBelow(leader.Stamp+CutEvery-1).Lettered()) // see QuietUpTo
 	}
 	if err := next.reverse(p, able); err != nil {
 		return nil, err
 	}
 	p.begin()
 	return p, nil
+}
+
+// QuietUpTo returns the stamp up to which a group's log is whole, if it has so many entries, or else zero. The plan may be nil.
+//
+// A switch ends each log at its own last stamp, and nothing comes between that and the plan's, which is at or past a cut. So the
+// region that has served can go on from that cut, although it may never hear from the other again.
+func (p *Plan) QuietUpTo(g cluster.GroupID, index uint64) hlc.Timestamp {
+	if p == nil || p.Order.Shift != Switch || !slices.ContainsFunc(p.Groups, func(own Group) bool { return own.From == g && own.Log.End().Index <= index }) {
+		return 0
+	}
+	return p.Order.At
 }
 
 func latestIn(reports []Report) hlc.Timestamp {

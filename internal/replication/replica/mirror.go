@@ -18,6 +18,12 @@ type Mirrors struct{ host *Host }
 
 func (h *Host) standsBy() bool { return h.Layout().IsStandby(h.Self) }
 
+// onlyMirrors reports whether a replica that knows of some members is a mirror, or was one until the plan that it has yet to follow.
+// It has promised Raft nothing, and its store is behind its log after any restart, as the rest is on the tape.
+func (h *Host) onlyMirrors(known *wire.Membership) bool {
+	return h.standsBy() || epochOf(known) < h.epochNumber() && !known.Has(h.Self)
+}
+
 // resting reports whether no replica takes part in its group.
 func (h *Host) resting() bool { return h.frozen.Load() || h.standsBy() }
 

@@ -108,6 +108,9 @@ func (a *app) showTakeover(ctx context.Context, c *client.Client) error {
 			{"Kept:", "all that was committed up to " + exactTime(plan.Cut)},
 			{"Lost:", fmt.Sprintf("whatever the other region has taken in the %s since", time.Duration(plan.LagS*float64(time.Second)).Round(10*time.Millisecond))},
 		})
+		if plan.VoidsTokens {
+			a.printf("\nThe standby is fenced, so this gives up the epochs that went on without it. No earlier token will work, whichever you choose.\n")
+		}
 		a.printf("\nA revocation or a suspension from that span is lost too, unless its reply said that the standby had it.\n" +
 			"With --tokens keep, such a token works again until you revoke it anew. With --tokens void, no earlier token works.\n" +
 			"\nMake sure that the other region is stopped. Out of reach, it would go on serving, and all that it took would be lost.\n")

@@ -34,7 +34,7 @@ func (s *Standby) applyAll(ctx context.Context, m replica.Mirrors) error {
 			wait.Sleep(ctx, retryAfter)
 			continue
 		}
-		lines := s.arrange(layout, layout.MirroredOn(s.Host.Self))
+		lines := s.rearrange(layout)
 		m.Prepare(ctx, layout)
 		prepared.Store(layout)
 		appliers.match(ctx, lines, func(ctx context.Context, l *line) {

@@ -120,7 +120,7 @@ func (c *counting) flows(s recovery.Span) bool {
 
 func (c *counting) placed(i int) []cluster.NodeID { return c.layout.Mirrors[c.layout.Ranges[i].Group] }
 
-func (c *counting) mostAreHeard(i int) bool { return len(c.Spans[i]) > len(c.placed(i))/2 }
+func (c *counting) mostAreHeard(i int) bool { return len(c.Spans[i]) > c.layout.Replicas()/2 }
 
 func (c *counting) allAreHeard(i int) bool {
 	return !slices.ContainsFunc(c.placed(i), func(id cluster.NodeID) bool { _, heard := c.spanOn(i, id); return !heard && !c.layout.Node(id).Dead })
@@ -216,7 +216,9 @@ func (c *counting) neededParents() map[int]bool {
 
 // scoutOf picks the mirror of a range that has the least to do, or has begun. A parent that leads one heir leads all.
 func (c *counting) scoutOf(i int, needed, led map[int]bool) (_ recovery.Span, found bool) {
-	free := slices.DeleteFunc(slices.Clone(c.Spans[i]), func(s recovery.Span) bool { return c.keepsAlone(i, s) || needed[s.Parent] && !c.of(s).needsCopy })
+	free := slices.DeleteFunc(slices.Clone(c.Spans[i]), func(s recovery.Span) bool {
+		return !slices.Contains(c.placed(i), s.Node) || c.keepsAlone(i, s) || needed[s.Parent] && !c.of(s).needsCopy
+	})
 	if len(free) == 0 {
 		return recovery.Span{}, false
 	}

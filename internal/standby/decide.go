@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,8 +23,8 @@ type situation struct {
 	// due is the stamp of the first entry that it has yet to apply, or hlc.Max. overflows says that it has too many of those.
 	due       hlc.Timestamp
 	overflows bool
-	// ended says that its group has been split, so there are copies only of the heirs.
-	ended bool
+	// leaving says that its group has been split, or is mirrored elsewhere, so it fetches no copy.
+	leaving bool
 
 	tally
 	// counted is how the tally has it, and peers are its group's other mirrors that are up, of which the first few come before it.
@@ -43,7 +44,7 @@ type step struct {
 func (s situation) decide() step {
 	hasRoom, spare := s.own.failures != noRoom, s.counted.spare
 	leads := spare && s.torn && !s.own.needsCopy
-	copies := spare && s.own.needsCopy && hasRoom && !s.ended && !s.awaitsScout()
+	copies := spare && s.own.needsCopy && hasRoom && !s.leaving && !s.awaitsScout()
 	stride := s.rear
 	if leads {
 		stride = s.front
@@ -117,21 +118,31 @@ func (t *tallied) wantedFrom(layout *cluster.Layout, g cluster.GroupID) uint64 {
 	return logged + 1
 }
 
-// situationOf fills in what a tally says. It takes the nodes that mirror the group, in order.
-func (t *tallied) situationOf(own mirror, placed []cluster.NodeID) situation {
-	s := situation{own: own, tally: t.tally}
-	for _, id := range placed {
-		i := slices.IndexFunc(t.mirrors[own.Group], func(m mirror) bool { return m.Node == id })
-		if id == own.Node {
-			s.earlier = len(s.peers)
-		} else if i >= 0 {
-			s.peers = append(s.peers, t.mirrors[own.Group][i])
-		}
-	}
+// inStep reports whether a mirror is whole and has the cut, or nearly, and that can move.
+func (t tally) inStep(m mirror, within time.Duration) bool {
+	return !t.torn && m.Lacks == 0 && !m.needsCopy && m.Received > 0 && m.Applied <= t.cut && t.cut <= min(t.last, m.Received.Add(within))
+}
+
+// relieves reports whether a group can do without the mirrors that the layout no longer lists.
+func (t *tallied) relieves(layout *cluster.Layout, g cluster.GroupID) bool {
+	able := slices.DeleteFunc(slices.Clone(t.mirrors[g]), func(m mirror) bool { return !slices.Contains(layout.Mirrors[g], m.Node) || !t.inStep(m, 0) })
+	return len(able) > layout.Replicas()/2
+}
+
+// situationOf fills in what the tally and the layout say. Mirrors that are no longer listed come last.
+func (t *tallied) situationOf(own mirror, layout *cluster.Layout, silent func(cluster.NodeID) bool) situation {
+	placed := layout.MirrorsOf(own.Group)
+	place := func(m mirror) uint { return uint(slices.Index(placed, m.Node)) }
+	s := situation{own: own, tally: t.tally, leaving: layout.Ended(own.Group) || !slices.Contains(placed, own.Node)}
 	for _, m := range t.mirrors[own.Group] {
 		if m.Node == own.Node {
 			s.counted = m
+		} else if !silent(m.Node) {
+			if s.peers = append(s.peers, m); place(m) < place(own) {
+				s.earlier++
+			}
 		}
 	}
+	slices.SortStableFunc(s.peers, func(a, b mirror) int { return cmp.Compare(place(a), place(b)) })
 	return s
 }

@@ -62,7 +62,7 @@ func TestTheModelFindsPlantedMistakes(t *testing.T) {
 		"a copy waits for any earlier mirror": {func(s situation, next *step) {
 			next.copy = next.copy && (s.earlier == 0 || len(s.copySources()) > 0)
 		}, "stands still"},
-		"a mirror copies as soon as it must": {func(s situation, next *step) { next.copy = s.own.needsCopy && !s.ended }, "no cut"},
+		"a mirror copies as soon as it must": {func(s situation, next *step) { next.copy = s.own.needsCopy && !s.leaving }, "no cut"},
 		"a mirror leaves before it has been counted": {func(s situation, next *step) {
 			if next.away && s.own.away == 0 {
 				s.own.away, s.counted.away = 1, 1
@@ -361,9 +361,9 @@ func (m *model) tally(n *modelNode) {
 }
 
 func (m *model) decide(l *modelLine) (situation, step) {
-	s := l.node.view.situationOf(m.mirrorOf(l), m.layout.MirrorsOf(l.group))
+	s := l.node.view.situationOf(m.mirrorOf(l), m.layout, func(cluster.NodeID) bool { return false })
 	from := max(l.applied, l.kept)
-	if s.due, s.ended = hlc.Max, m.logs[l.group].sealed; from < l.received {
+	if s.due = hlc.Max; from < l.received {
 		s.due = m.stamp(l.group, from+1)
 	}
 	s.overflows = l.received-from > m.room || l.applied >= 0 && s.own.Received > s.own.Applied.Add(maxAhead)

@@ -1,7 +1,6 @@
 package standby
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
@@ -16,10 +15,9 @@ const maxAhead = 30 * time.Second
 // situation gathers what a line's decisions go by.
 func (s *Standby) situation(l *line) situation {
 	layout, applied := s.Host.Layout(), s.applied(l.group)
-	up := slices.DeleteFunc(slices.Clone(layout.MirrorsOf(l.group)), func(id cluster.NodeID) bool { return id != s.Host.Self && s.Host.Peers.Silent(id) })
-	now := s.tallied.Load().situationOf(s.mirrorOf(l), up)
+	now := s.tallied.Load().situationOf(s.mirrorOf(l), layout, s.Host.Peers.Silent)
 	due, bytes := l.pending(applied.Index)
-	now.due, now.ended = due, layout.Ended(l.group)
+	now.due = due
 	now.overflows = bytes > s.share() || applied.Index > 0 && now.own.Received > applied.Stamp.Add(maxAhead)
 	return now
 }

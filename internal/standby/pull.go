@@ -57,7 +57,7 @@ func (s *Standby) pullAll(ctx context.Context) error {
 		if layout.Epoch != epoch || !layout.IsStandby(s.Host.Self) {
 			break
 		}
-		pullers.match(ctx, s.arrange(layout, layout.MirroredOn(s.Host.Self)), func(ctx context.Context, l *line) {
+		pullers.match(ctx, s.rearrange(layout), func(ctx context.Context, l *line) {
 			(&puller{Standby: s, line: l, fail: fail}).run(ctx)
 		})
 		if err := s.far.save(); err != nil {

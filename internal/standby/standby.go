@@ -92,9 +92,23 @@ func New(c Config) (*Standby, error) {
 	wire.RegisterStandbyServer(c.Host.Peers.Services(), server{standby: s})
 	c.Host.Mirror = s.applyAll
 	if layout := c.Host.Layout(); layout.IsStandby(c.Host.Self) {
-		s.arrange(layout, layout.MirroredOn(c.Host.Self))
+		s.arrange(layout, s.mirrored(layout, func(g cluster.GroupID) bool { return s.applied(g).Index > 0 }))
 	}
 	return s, nil
+}
+
+// mirrored returns the groups that the layout gives this node, and those that it holds until others can do without it.
+// A node that returns after it was given up for dead may have the only copy in its region.
+func (s *Standby) mirrored(layout *cluster.Layout, holds func(cluster.GroupID) bool) []cluster.GroupID {
+	t := s.tallied.Load()
+	return slices.DeleteFunc(layout.AllGroups(), func(g cluster.GroupID) bool {
+		return !slices.Contains(layout.Mirrors[g], s.Host.Self) && (!slices.ContainsFunc(append(layout.Ancestors(g), g), holds) || t.relieves(layout, g))
+	})
+}
+
+// rearrange follows a layout.
+func (s *Standby) rearrange(layout *cluster.Layout) []*line {
+	return s.arrange(layout, s.mirrored(layout, func(g cluster.GroupID) bool { return s.line(g) != nil && s.applied(g).Index > 0 }))
 }
 
 // Close closes the tape.

@@ -133,14 +133,14 @@ func (s *Standby) servingTime() time.Time {
 	return s.Host.Clock.Agreed()
 }
 
-// InStep reports whether this node's mirror of a group could take another's place: it is whole and keeps the cut, and that can move.
+// InStep reports whether this node's mirror of a group could take another's place.
 func (s *Standby) InStep(g cluster.GroupID) bool {
 	l := s.line(g)
 	if l == nil || s.applied(g).Index == 0 {
 		return false
 	}
-	m, t := s.mirrorOf(l), s.tallied.Load()
-	return !t.torn && m.Lacks == 0 && !m.needsCopy && m.Applied <= t.cut && t.cut <= min(t.last, m.Received.Add(Late))
+	m := s.mirrorOf(l) // first, as it may apply up to any later tally's cut
+	return s.tallied.Load().inStep(m, Late)
 }
 
 // Register adds the metrics.

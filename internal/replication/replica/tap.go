@@ -42,7 +42,6 @@ func (t *Tap) Keep(wantedFrom uint64) {
 		upTo = min(upTo, wantedFrom-1)
 	}
 	t.cursor.replica.tapped.upTo.Store(upTo)
-	t.cursor.replica.tapped.at.Store(new(time.Now()))
 }
 
 // HasMore reports whether Next has entries to return.
@@ -52,6 +51,7 @@ func (t *Tap) HasMore() bool { return t.cursor.replica.store.Applied().Index > t
 func (t *Tap) Next(ctx context.Context) (entries []*wire.LogEntry, final bool, err error) {
 	defer t.cursor.job.Pause()
 	r := t.cursor.replica
+	r.tapped.at.Store(new(time.Now())) // a mirror that has no room only asks, and may do so for good
 	if entries, final, err = t.cursor.next(ctx); errors.Is(err, wal.ErrGone) && r.term.Load() != 0 {
 		err = ErrNoLog
 	}

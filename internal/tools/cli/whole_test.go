@@ -25,12 +25,15 @@ func TestWhatAWholeClusterLacks(t *testing.T) {
 		now, earlier *status
 		want         string
 	}{
-		"at rest":         {cluster(9, 9, nil), nil, ""},
-		"under load":      {cluster(20, 18, nil), cluster(9, 8, nil), ""},
-		"one look":        {cluster(9, 8, nil), nil, behind},
-		"catching up":     {cluster(20, 8, nil), cluster(9, 1, nil), behind},
-		"down":            {cluster(9, 9, func(s *status) { s.Nodes[1].Up = false }), nil, "n2 is down"},
-		"no time":         {cluster(9, 9, func(s *status) { s.Nodes[1].WaitingForTime = "clocks differ" }), nil, "n2 is waiting for the time"},
+		"at rest":     {cluster(9, 9, nil), nil, ""},
+		"under load":  {cluster(20, 18, nil), cluster(9, 8, nil), ""},
+		"one look":    {cluster(9, 8, nil), nil, behind},
+		"catching up": {cluster(20, 8, nil), cluster(9, 1, nil), behind},
+		"down":        {cluster(9, 9, func(s *status) { s.Nodes[1].Up = false }), nil, "n2 is down"},
+		"no time":     {cluster(9, 9, func(s *status) { s.Nodes[1].WaitingForTime = "clocks differ" }), nil, "n2 is waiting for the time"},
+		"a late standby": {cluster(9, 9, func(s *status) {
+			s.Standby = &recantpb.StandbyStatus{Ready: true, Incomplete: "it lacks the last 57 s"}
+		}), nil, "the standby is not whole: it lacks the last 57 s"},
 		"lacking history": {cluster(9, 9, func(s *status) { s.Groups[0].Replicas[1].State = "healing" }), nil, short},
 		"moving":          {cluster(9, 9, func(s *status) { s.Groups[0].Moving = true }), nil, short},
 		"control":         {cluster(9, 9, func(s *status) { s.Control.Leader = "" }), nil, "the control group lacks a leader or a replica"},

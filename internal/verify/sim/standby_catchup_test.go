@@ -225,3 +225,44 @@ func TestAFollowerThatLagsAtASwitchNeedsNoCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAMirrorThatWasGivenUpIsKeptUntilOthersHaveItsGroup(t *testing.T) {
+	inRegions(t, longLogs(2), func(r *regions) {
+		r.write(r.machines[0], 20)
+		r.awaitStandby()
+		r.replaceAfter(10)
+		powerOff(r.standby...)
+		time.Sleep(15 * time.Second)
+		for range 3 {
+			r.growStandby().disk.SetFree(1 << 20) // so its copies take for ever
+		}
+		time.Sleep(10 * time.Second)
+		startAll(r.standby[:3]...)
+		time.Sleep(time.Second)
+		for _, m := range r.standby[3:] {
+			m.disk.SetFree(roomy)
+		}
+		powerOff(r.machines...)
+		time.Sleep(5 * time.Second)
+		if _, lost := r.takeOver(r.standby[0], recantpb.TokensKeep); len(lost) > 0 {
+			t.Fatalf("%v are lost", lost)
+		}
+		r.requireAcked(r.machines[0])
+	})
+}
+
+func TestAParentIsNotKeptForAMirrorThatHasNoRoom(t *testing.T) {
+	inRegions(t, longLogs(1), func(r *regions) {
+		for _, m := range r.standby {
+			m.disk.SetFree(1 << 20)
+		}
+		time.Sleep(2 * time.Second)
+		r.splitInto(2)
+		r.await(func() error {
+			if n := strings.Count(r.diary.String(), "dropping a replica"); n < len(r.machines) {
+				return fmt.Errorf("%d nodes have dropped it", n)
+			}
+			return nil
+		})
+	})
+}

@@ -47,8 +47,8 @@ function health({ shards, shards_available: available, nodes, groups, epoch, sta
   ];
 }
 
-const standbyFigure = ({ ready, lag_s: lagS }) => (ready
-  ? { name: 'Standby', value: `${lagS.toFixed(1)} s`, note: 'behind, and could take over', tone: lagS > NOTABLE_LAG_S ? 'warn' : 'good' }
+const standbyFigure = ({ ready, incomplete, lag_s: lagS }) => (ready
+  ? { name: 'Standby', value: `${lagS.toFixed(1)} s`, note: incomplete ? 'behind, and not whole' : 'behind, and could take over', tone: incomplete || lagS > NOTABLE_LAG_S ? 'warn' : 'good' }
   : { name: 'Standby', value: 'Not ready', note: 'it could not take over', tone: 'bad' });
 
 function nodeTable(nodes, scaleMs) {

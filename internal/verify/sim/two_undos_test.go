@@ -9,7 +9,7 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// The undo of the tax makes the account clean, at some point of the undo of the fee.
+// The undo of the tax makes the account clean, at about the moment at which the undo of the fee judges it.
 func TestAUnitThatIsLeftAmidAnotherUndoNamesItsReason(t *testing.T) {
 	slow.Test(t)
 	runScenario(t, fourGroups(), func(s *scenario) {
@@ -20,12 +20,13 @@ func TestAUnitThatIsLeftAmidAnotherUndoNamesItsReason(t *testing.T) {
 			p.awaitPlanned()
 			return p.id
 		}
-		for delay := time.Duration(0); delay < 150*time.Millisecond; delay += 5 * time.Millisecond {
-			account, line := fmt.Sprint("account/", delay), fmt.Sprint("line/", delay)
+		var delay time.Duration
+		for left, round := 0, 0; left < 8; round++ {
+			account, line := fmt.Sprint("account/", round), fmt.Sprint("line/", round)
 			fee := settingAll(`{"fee":1}`, account, line)
 			fee.Writes[0].Run, fee.Writes[1].Run = line, line
 			answer(s, api.Transact, fee)
-			put(s.machines[0], &recantpb.Write{Op: recantpb.Op_OP_PATCH, Key: account, Value: []byte(`{"tax":1}`), Unconditional: true, Run: account})
+			answer(s, api.Write, &recantpb.WriteRequest{Writes: []*recantpb.Write{{Op: recantpb.Op_OP_PATCH, Key: account, Value: []byte(`{"tax":1}`), Unconditional: true, Run: account}}})
 			ofFee, ofTax := plan(line), plan(account)
 			started := make(chan struct{})
 			go func() {
@@ -36,8 +37,12 @@ func TestAUnitThatIsLeftAmidAnotherUndoNamesItsReason(t *testing.T) {
 			time.Sleep(delay)
 			s.finishRollback(ofTax, recantpb.RollbackAction_ROLLBACK_ACTION_START)
 			<-started
-			if counts := s.rollback(ofFee).Counts; counts.Reverted != 2 && (counts.Conflict != 2 || counts.Linked != 1) {
-				t.Errorf("after %v: %v", delay, counts)
+			if counts := s.rollback(ofFee).Counts; counts.Reverted == 2 && delay < time.Second {
+				delay += 15 * time.Millisecond
+			} else if counts.Conflict == 2 && counts.Linked == 1 {
+				delay, left = delay-15*time.Millisecond, left+1
+			} else {
+				t.Fatalf("after %v: %v", delay, counts)
 			}
 		}
 	})

@@ -3,6 +3,8 @@ package evidence
 import (
 	"cmp"
 	"context"
+	"errors"
+	"strings"
 	"sync"
 
 	"github.com/harbor-mutual/recant/internal/base/format"
@@ -18,13 +20,19 @@ const (
 	IndexDiffers = "index_of_reads"
 )
 
-// serveDerived is one long call, as it sorts what all the kits claim so that it reads history once. It answers from the notes, so
-// with what earlier calls found too.
+// serveDerived waits for one long check, which sorts what all the kits claim so that it reads history once. It answers from the notes, so
+// with what earlier checks found too.
 func (n *Notary) serveDerived(ctx context.Context, r *replica.Replica, req *evidencepb.DerivedRequest) (*evidencepb.Forgeries, error) {
-	job := n.watch.host.Budget.Start(budget.Export, req.Caller)
-	defer job.Pause()
-	notes, shards := forgeryNotes{n.watch.host.WAL.FS, n.watch.keepIn}, n.router.Layout().RangeOf(r.ID()).Span()
-	_, err := store.FindForgeries(r.Store(), notes.keeper(shards, n.router.Clock().Now()), func() error { return job.Step(ctx) })
+	notes, shards, caller := forgeryNotes{n.watch.host.WAL.FS, n.watch.keepIn}, n.router.Layout().RangeOf(r.ID()).Span(), req.Caller
+	err := n.checks.await(ctx, r, func(ctx context.Context) error {
+		job := n.watch.host.Budget.Start(budget.Export, caller)
+		defer job.Pause()
+		_, err := store.FindForgeries(r.Store(), notes.keeper(shards, n.router.Clock().Now()), func() error { return cmp.Or(ctx.Err(), job.Step(ctx)) })
+		return err
+	})
+	if errors.Is(err, errStillChecking) {
+		return nil, err
+	}
 	found, readErr := notes.about(shards)
 	if len(found) > 0 { // an error would hide them
 		return &evidencepb.Forgeries{Found: found}, nil
@@ -44,7 +52,11 @@ func (c *rowCheck) checkDerived(ctx context.Context, replicas []replicaID, faile
 			continue
 		}
 		calls.Go(func() {
-			reply, err := persist(ctx, c.notary.derived, r, &evidencepb.DerivedRequest{Caller: c.caller})
+			req := &evidencepb.DerivedRequest{Caller: c.caller}
+			reply, err := persist(ctx, c.notary.derived, r, req)
+			for err != nil && ctx.Err() == nil && strings.Contains(err.Error(), errStillChecking.Message) {
+				reply, err = persist(ctx, c.notary.derived, r, req)
+			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			errs[i], c.forged[r] = err, append(c.forged[r], reply.GetFound()...)

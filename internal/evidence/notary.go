@@ -38,11 +38,12 @@ type Notary struct {
 	derived  *route.Method[*evidencepb.DerivedRequest, *evidencepb.Forgeries]
 	// last reads a group's part of the last checkpoint, and keep replaces it.
 	last, keep *route.Method[*evidencepb.Spans, *evidencepb.Spans]
+	checks     longChecks
 }
 
 // NewNotary registers its methods with the watch's router.
 func NewNotary(signer *Signer, watch *Watch) *Notary {
-	n := &Notary{signer: signer, watch: watch, router: watch.router}
+	n := &Notary{signer: signer, watch: watch, router: watch.router, checks: longChecks{running: map[*replica.Replica]*longCheck{}}}
 	n.digest = route.Register(n.router, "evidence.Digest", route.AnyReplica, n.serveDigest)
 	n.history = route.Register(n.router, "evidence.History", route.AnyReplica, n.serveHistory)
 	n.change = route.Register(n.router, "evidence.Change", route.AnyReplica, serveChange)

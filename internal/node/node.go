@@ -62,6 +62,7 @@ type node struct {
 	tokens     *auth.Signer
 	signIn     *signin.Follower
 	watch      *evidence.Watch
+	notary     *evidence.Notary
 	backups    *backupsource.Source
 	images     *backupsource.Images
 	archiver   *archiver.Archiver
@@ -183,6 +184,7 @@ func (p *process) runOnce(ctx context.Context, o Options, st *store.Store, backg
 	defer n.standby.Close()
 	defer n.backups.Close()
 	defer n.images.Close()
+	defer n.notary.Close()
 	defer n.router.Close()
 	defer n.records.Transactions().Close()
 	for _, g := range st.Groups() { // the saved layout may be older than the store, which is by now known to be this node's
@@ -225,7 +227,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	if err != nil {
 		return err
 	}
-	notary := evidence.NewNotary(signer, n.watch)
+	n.notary = evidence.NewNotary(signer, n.watch)
 	recs := records.New(n.router, background, txn.NewHub(n.router, n.host))
 	n.records = recs
 	recs.JudgeLoadBy(n.Cores, n.CPUTime)
@@ -235,8 +237,8 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.signIn = signin.New(n.tokens, n.router, n.host, recs, n.policyCopy(), n.metrics, n.Log)
 	n.host.OnLead(recs.ExpireOutcomes)
 	n.control = control.New(n.router, n.host, n.identity, recs)
-	n.backups = backupsource.New(n.router, n.host, notary, n.control.Mover())
-	n.images = backupsource.NewImages(n.router, n.host, notary)
+	n.backups = backupsource.New(n.router, n.host, n.notary, n.control.Mover())
+	n.images = backupsource.NewImages(n.router, n.host, n.notary)
 	n.host.OnLeadControl(n.control.ExpireRequests)
 	keeping.Host, keeping.Router, keeping.Control, keeping.SignIn = n.host, n.router, n.control, n.signIn
 	if n.keeper, err = epoch.New(keeping); err != nil {
@@ -270,7 +272,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 	n.service = service.New(service.Deps{
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper, Standby: n.standby,
 		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
-		Evidence: notary, Backups: backups{n.backups, n.images, finished, rollbacks.Suspensions}, Rollbacks: rollbacks, Replays: replay.New(rollbacks.forReplays),
+		Evidence: n.notary, Backups: backups{n.backups, n.images, finished, rollbacks.Suspensions}, Rollbacks: rollbacks, Replays: replay.New(rollbacks.forReplays),
 		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 		Log: n.Log, SlowCall: n.SlowCall,
 	})

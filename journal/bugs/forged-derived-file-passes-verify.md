@@ -15,5 +15,5 @@
   - *Delete the files at each `verify`.* That names no forger, and makes every cold read slow until they are back.
 - **Cost:** `verify` reads the change records once more, and the history that kits rest on. A group's check is one call, which begins again if it breaks off, and it needs 24 bytes of disk for each claim beyond a sixteenth of the cache.
 - **Measured** by a model tester, on 3.4 million of the drill's changes, with three nodes on three shared cores. The runs were not alternated, and the machine was busy. Release 0.4.0 took 17, 22 and 22 s, and 48 to 60 s of CPU. This build took 30 s and 73 s of CPU before the finalize, and after it 26, 34 and 42 s, and 73 to 109 s of CPU. With an archive it took 42 to 55 s, and up to 87 s amid splits or load. No run named a sound file, nor did one while a disk refilled or the archive was away.
-- **Left:** By reading, a find whose reply is lost, as when `verify` is interrupted, shows only in the node's log, since the file is gone by then. A forgery that was read and then taken back may stay in a cache, and leaves no trace on the disk. What was written from a wrong answer is history like any other. Nodes of 0.4.0 lack the call, so the check waits for the finalize.
+- **Left:** A find whose reply was lost [showed only in the node's log](interrupted-verify-hides-forgery.md), until a later fix. A forgery that was read and then taken back may stay in a cache, and leaves no trace on the disk. What was written from a wrong answer is history like any other. Nodes of 0.4.0 lack the call, so the check waits for the finalize.
 - **Tests:** `evidence.TestVerifyNamesAReplicaWithAForgedLiveState`, and in the store `TestAForgedLivePartIsFoundAndChangesNoMoreValues`, `TestAnyWrongByteOfAKitOfArchivedHistoryIsFound`, `TestABadBlockHidesNoForgedKit` and `TestAForgedIndexPartIsFoundWhicheverPageIsWrong`.

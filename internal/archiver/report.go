@@ -60,6 +60,11 @@ func (a *Archiver) Report() (report Report) {
 			lost = fmt.Sprintf("the archive's %s, of %s, is missing or altered, or cannot be read (%d in all)", bad[0].Name(), r, report.Bad)
 		}
 	}
+	if report.Uncopied == 0 && len(a.host.Replicas()) > 0 { // without one, it would never put them back
+		for _, b := range a.archive.Missed() {
+			report.Uncopied += b.Bytes()
+		}
+	}
 	report.Failing, report.Problem = failure != "", cmp.Or(lost, failure)
 	if lost != "" && failure != "" { // which may explain it, as when the folder is not mounted
 		report.Problem += "; and " + failure

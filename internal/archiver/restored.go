@@ -36,8 +36,13 @@ func holdsIn(layout *cluster.Layout) func(store.CopyScope) bool {
 // copyRestored goes on copying a group's bundles from the backup that it was restored from, if this node leads it.
 func (a *Archiver) copyRestored(ctx context.Context, job archive.Job, r *replica.Replica, p *progress) (more bool, _ error) {
 	layout := a.host.Layout()
-	if layout.Archive.Backup == "" || layout.Archive.Off || r.LeadTerm() == 0 {
+	if layout.Archive.Backup == "" || layout.Archive.Off {
 		return false, nil
+	}
+	if uncopied, err := store.Uncopied(r.Store(), holdsIn(layout)); err == nil && uncopied == 0 {
+		return false, a.bringMissed(ctx, job)
+	} else if err != nil || r.LeadTerm() == 0 {
+		return false, err
 	}
 	terms := store.CopyTerms{Holds: holdsIn(layout), Confirm: func(from archive.Present, b store.Bundle) error {
 		job.Pause()
@@ -56,6 +61,19 @@ func (a *Archiver) copyRestored(ctx context.Context, job archive.Job, r *replica
 		a.host.Log.Info("the archive has all the history that was restored", "shards", r)
 	}
 	return found.More, err
+}
+
+// bringMissed puts back what the archive has lost since the copying. The backup's place hides that from readers and from verify.
+func (a *Archiver) bringMissed(ctx context.Context, job archive.Job) error {
+	missed := a.archive.Missed()
+	if len(missed) == 0 {
+		return nil
+	}
+	to, err := a.archive.Present(ctx, job)
+	for i := 0; i < len(missed) && err == nil; i++ {
+		err = to.Bring(ctx, job, missed[i])
+	}
+	return err
 }
 
 func (a *Archiver) confirm(ctx context.Context, r *replica.Replica, from archive.Present, b store.Bundle) error {

@@ -12,9 +12,13 @@ import (
 )
 
 // adviseOnRecovery says what only an operator can mend.
-func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
-	var rebooted, lost, frozen []string
+func adviseOnRecovery(layout *cluster.Layout, status *recantpb.StatusResponse) (advice []string) {
+	var rebooted, lost, frozen, unstarted []string
 	for _, g := range append(slices.Clone(status.Groups), status.Control) {
+		if awaited := awaitedSinceRestore(layout, g); len(awaited) > 0 {
+			unstarted = append(unstarted, awaited...)
+			continue
+		}
 		for _, r := range g.GetReplicas() {
 			switch {
 			case !r.NeedsVouch || g.Leader != "":
@@ -25,6 +29,10 @@ func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
 				rebooted = append(rebooted, r.Node)
 			}
 		}
+	}
+	if len(unstarted) > 0 {
+		advice = append(advice, fmt.Sprintf("Some restored shards wait for the first start of %s. After a direct restore, a node answers only once it has loaded the backup, and its log shows how far it is. "+
+			`If one is lost for good, read the plan that "recant cluster recover" prints.`, listOf(unstarted)))
 	}
 	if len(lost) > 0 {
 		advice = append(advice, fmt.Sprintf("Most disks of some shards are empty or old, or have rebooted beside one that is, so their replicas on %s wait. Put the right disks back if you can. "+
@@ -45,6 +53,22 @@ func adviseOnRecovery(status *recantpb.StatusResponse) (advice []string) {
 		advice = append(advice, fmt.Sprintf("A recovery has frozen %s. If it was interrupted, finish it: recant cluster recover", listOf(frozen)))
 	}
 	return advice
+}
+
+// awaitedSinceRestore returns the nodes that are down, if a group of a restored cluster has yet to hold its first election.
+func awaitedSinceRestore(layout *cluster.Layout, g *recantpb.GroupStatus) (down []string) {
+	const seededTerm = 1
+	if layout.Archive.Backup == "" && layout.Seam.Epoch == 0 || !slices.ContainsFunc(g.GetReplicas(), (*recantpb.ReplicaStatus).GetNeedsVouch) {
+		return nil
+	}
+	for _, r := range g.Replicas {
+		if r.Term > seededTerm {
+			return nil
+		} else if r.State == "down" {
+			down = append(down, r.Node)
+		}
+	}
+	return down
 }
 
 // adviseOnAbsence says what to do about the nodes that give no report. It names no command that recovers, as the

@@ -170,7 +170,7 @@ func combine(layout *cluster.Layout, reports []*wire.NodeReport) *recantpb.Statu
 		node.State, node.Dead, node.ShardsHeld, node.Standby = progress.State, progress.Dead, progress.ShardsHeld, n.Standby
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Advice = slices.Concat(adviseOnRecovery(status), adviseOnReturns(status), adviseOnAbsence(status), adviseOnHealing(status.Groups),
+	status.Advice = slices.Concat(adviseOnRecovery(layout, status), adviseOnReturns(status), adviseOnAbsence(status), adviseOnHealing(status.Groups),
 		adviseOnSplits(layout, reports), adviseOnArchive(status.Nodes), adviseOnBackup(layout, reports, status))
 	return status
 }

@@ -46,6 +46,8 @@ type Archive struct {
 	// arrived counts the bytes of all downloads, as they come.
 	arrived atomic.Int64
 	tagKey  func() string
+	// missed has each Bundle that the present location lacked, and that a reader then found in a backup's place.
+	missed sync.Map
 
 	mu      sync.Mutex
 	places  map[string]*place
@@ -110,6 +112,9 @@ func (a *Archive) anywhere(b Bundle, try func(location string) error) error {
 	for _, location := range settings.Locations {
 		switch err := try(location); {
 		case err == nil:
+			if location == settings.Backup && !settings.Off && errors.Is(present, ErrBad) {
+				a.missed.Store(b, true)
+			}
 			return nil
 		case errors.Is(err, errPassedOver):
 		case present == nil:
@@ -216,7 +221,12 @@ func (a *Archive) get(ctx context.Context, job Job, b Bundle, inBackup bool) (fi
 }
 
 // Bring copies a bundle from any other location, unless this one has it.
-func (p Present) Bring(ctx context.Context, job Job, b Bundle) error {
+func (p Present) Bring(ctx context.Context, job Job, b Bundle) (err error) {
+	defer func() {
+		if err == nil {
+			p.archive.missed.Delete(b)
+		}
+	}()
 	if _, err := p.Get(ctx, job, b); !errors.Is(err, ErrBad) {
 		return err
 	}

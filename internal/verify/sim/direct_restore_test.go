@@ -62,8 +62,8 @@ func (s *scenario) backUpTo(place shelf.Shelf, images bool) *backup.Backup {
 	return taken
 }
 
-// restoreDirectly replaces the cluster. Its nodes lose power several times as they load, or soon after.
-func (s *scenario) restoreDirectly(taken *backup.Backup, place shelf.Shelf, rng *rand.Rand) {
+// giveRestoredDisks replaces the cluster with one that has yet to start.
+func (s *scenario) giveRestoredDisks(taken *backup.Backup, place shelf.Shelf, rng *rand.Rand) {
 	options := node.InitOptions{Dir: s.t.TempDir(), Replicas: s.replicas}
 	for i, was := range s.layout.Nodes {
 		s.machines[i].stop()
@@ -75,6 +75,13 @@ func (s *scenario) restoreDirectly(taken *backup.Backup, place shelf.Shelf, rng 
 	s.place = farPlace{place, s.t}
 	for _, m := range s.machines {
 		m.disk = simdisk.New(rng.Uint64(), vfs.Default, filepath.Join(options.Dir, m.name))
+	}
+}
+
+// restoreDirectly starts that cluster too. Its nodes lose power several times as they load, or soon after.
+func (s *scenario) restoreDirectly(taken *backup.Backup, place shelf.Shelf, rng *rand.Rand) {
+	s.giveRestoredDisks(taken, place, rng)
+	for _, m := range s.machines {
 		m.start()
 		for range 4 {
 			time.Sleep(upTo(rng, 15*placeLatency))

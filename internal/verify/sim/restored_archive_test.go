@@ -68,6 +68,35 @@ func TestRestoredHistoryIsCopiedToTheArchiveThatIsNowSet(t *testing.T) {
 	})
 }
 
+func TestWhatVerifyHadToReadFromTheBackupIsPutBack(t *testing.T) {
+	runScenario(t, archiveShape(), func(s *scenario) {
+		bundles := s.dependOnBackup()
+		vault := s.useArchive(3 * longKeep)
+		s.awaitAdvice("")
+		time.Sleep(longKeep) // the scrub's first pass
+		for name := range vault.Bundles() {
+			vault.Replace(name, nil)
+		}
+		s.verifyNow()
+		s.awaitAdvice("")
+		if has := len(vault.Bundles()); has != bundles {
+			s.t.Fatalf("the status lets the backup go, with %d of %d bundles in the archive", has, bundles)
+		}
+	})
+}
+
+func TestTheStatusSaysThatARestoreWaitsForAFirstStart(t *testing.T) {
+	runScenario(t, archiveShape(), func(s *scenario) {
+		place, _ := s.newPlace()
+		s.edit("clerk", 1)
+		s.giveRestoredDisks(s.backUpTo(place, true), place, rand.New(rand.NewPCG(1, 1)))
+		s.machines[0].start()
+		s.machines[1].start()
+		s.awaitAdvice("wait for the first start of n3")
+		s.machines[2].start()
+	})
+}
+
 func TestTheBackupIsNeededWhileANodeIsSilent(t *testing.T) {
 	runScenario(t, archiveShape(), func(s *scenario) {
 		s.dependOnBackup()

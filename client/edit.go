@@ -32,6 +32,7 @@ func (c *Client) Edit(ctx context.Context, fn func(*Editor) error) error {
 		if e.outrunOn == "" || !raced(err) {
 			err = cmp.Or(e.proveOffer(), err)
 		}
+		e.giveTurnsBack()
 		if err != nil && e.saves.any() {
 			return e.saves.explain(err)
 		}
@@ -72,7 +73,8 @@ type Editor struct {
 	turn                  time.Duration
 	began                 time.Time
 	tookTurn, savedInTurn bool
-	plainTurns            []string // the keys at which it has waited for one
+	plainTurns            []string          // the keys at which it has waited for one
+	unspent               map[string]uint64 // those of its plain turns that no save of its own has ended
 	gaveUpTurnAt          string
 	offer                 *recantpb.Record // came with the turn, and is not yet known to have been real
 }
@@ -133,6 +135,7 @@ func (e *Editor) save(op Op, key string, value []byte) (Version, error) {
 	version, err := e.send(w)
 	if err == nil {
 		e.read.noteSave(key, version, op)
+		delete(e.unspent, key)
 	}
 	if raced(err) { // The function has learned something of the record, and may build on that.
 		e.read.addRef(Ref{Key: key, Version: Version(recantpb.AsError(err, 0).Version)})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"hash/maphash"
 	"slices"
 	"sync/atomic"
@@ -23,6 +24,9 @@ const busyFor = 2 * time.Second
 
 // offerPatience is how long a read of several records waits for the one that came with the turn to commit, before it gives up the turn.
 const offerPatience = time.Second
+
+// longestTurn is the most that a node grants.
+const longestTurn = 10 * time.Second
 
 // busyKeys remembers a few busy keys. One that is forgotten costs another lost race.
 type busyKeys [256]atomic.Pointer[busyKey]
@@ -114,8 +118,37 @@ func (e *Editor) takePlainTurn(key string) {
 		return
 	}
 	asked := time.Now()
-	_, err := e.client.getOne(e.ctx, purpose{alone: true, turn: max(e.turn, e.client.busy.turnAt(key), time.Millisecond)}, key)
+	record, err := e.client.getOne(e.ctx, purpose{alone: true, turn: max(e.turn, e.client.busy.turnAt(key), time.Millisecond)}, key)
 	e.tookTurn, e.began, e.plainTurns = err == nil, e.began.Add(time.Since(asked)), append(e.plainTurns, key)
+	if err == nil {
+		if e.unspent == nil {
+			e.unspent = map[string]uint64{}
+		}
+		e.unspent[key] = record.Turn
+	}
+}
+
+// giveTurnsBack ends those that the run still has. One that is left to run out holds up the whole line, whose editors then
+// ask for longer turns or give up in their turn, so a busy record would never recover from one stall.
+func (e *Editor) giveTurnsBack() {
+	if e.offer != nil && !e.savedInTurn {
+		e.client.giveTurnBack(e.offer.Key, e.offer.Turn)
+	}
+	for key, turn := range e.unspent {
+		e.client.giveTurnBack(key, turn)
+	}
+}
+
+// giveTurnBack does not wait. An earlier release gives no number for a plain turn.
+func (c *Client) giveTurnBack(key string, turn uint64) {
+	if turn == 0 {
+		return
+	}
+	c.spawn(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, longestTurn)
+		defer cancel()
+		_, _ = c.getOne(ctx, purpose{declinedTurn: turn, alone: true}, key) // or else it runs out
+	})
 }
 
 // proveOffer ends the run's turn, if it has one, and returns nil once the record that came with it is known to have been real.

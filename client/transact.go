@@ -35,6 +35,7 @@ func (c *Client) Transact(ctx context.Context, fn func(*Tx) error) (Committed, e
 			tx.reader.takePlainTurn(key)
 		}
 		result, err := tx.finish(tx.reader.run(func() error { return fn(tx) }))
+		tx.reader.giveTurnsBack()
 		if tx.outrunOn == "" || !retry.wait(ctx) {
 			return result, err
 		}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// lossesBeforeHolding is how often a transaction loses a race for a record that it only reads before it takes a turn
-	// there. No write of its own ends that turn, so the record's editors wait for all of it.
+	// there. The record's editors then wait for its run to end.
 	lossesBeforeHolding = 3
 	// longestRememberedTurn keeps one commit that met an election from lengthening the next transactions' turns.
 	longestRememberedTurn = 250 * time.Millisecond
@@ -48,6 +48,7 @@ func (tx *Tx) noteTurns(outcome error) {
 	busy := &tx.reader.client.busy
 	for _, key := range tx.reader.plainTurns {
 		if _, saves := tx.saved[key]; saves && outcome == nil {
+			delete(tx.reader.unspent, key)
 			busy.addWithTurn(key, min(2*time.Since(tx.reader.began), longestRememberedTurn))
 		} else if !raced(outcome) {
 			busy.remove(key) // or runs that only read it would queue too

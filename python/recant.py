@@ -69,7 +69,7 @@ _VERSION = re.compile("[0-9a-f]{16}")
 _LAST_CURSOR = re.compile(rb'\],"cursor":"([\w-]+)"}\s*')
 # How long after a lost race, or a save in turn, edits take turns at a key; and the shortest turn that they ask for.
 _BUSY_S, _LEAST_TURN_S = 2, 0.05
-# A transaction takes a turn at a record that it only reads after losing so many races for it. Its editors wait for all of that turn.
+# A transaction takes a turn at a record that it only reads after losing so many races for it. Its editors wait for the run to end.
 _LOSSES_BEFORE_HOLDING = 3
 # The caller's own context may turn a number that does not fit into NaN.
 _EXACT = Context(traps=[InvalidOperation])
@@ -98,6 +98,7 @@ class Error(Exception):
         self.read_set: str | None = None
         #: From Client.replay, what is known to have been done.
         self.report: ReplayReport | None = None
+        self._turn: str | None = None
 
     def __reduce__(self) -> tuple:
         """Let it pass between processes. Exception's own way would call __init__ with the joined message."""
@@ -109,7 +110,7 @@ class Error(Exception):
         made = cls(error["code"], error["message"], reply.get("version", error.get("version")), error.get("retry_after_ms", 0) / 1000)
         made.request_id = error.get("request_id")
         made.open_conflicts, made.read_set = tuple(reply.get("open_conflicts", ())), reply.get("read_set")
-        made.key, made.guard = error.get("key"), error.get("guard")
+        made.key, made.guard, made._turn = error.get("key"), error.get("guard"), reply.get("turn")
         return made
 
     def _as_reply(self) -> dict:
@@ -219,6 +220,7 @@ class Record:
     read_set: str | None = field(default=None, compare=False, repr=False)
     #: The record exists, and value has only the fields that were asked for, if any. Save a change with patch.
     partial: bool = field(default=False, repr=False)
+    _turn: str | None = field(default=None, compare=False, repr=False)
 
     @classmethod
     def _of(cls, row: dict, values: bool = True) -> Record:
@@ -227,7 +229,7 @@ class Record:
             value = _Part(value or {})
             value.key, value.bare = row["key"], not values
         return cls(row["key"], row.get("version"), row.get("actor"), value, partial or "value" in row,
-                   tuple(row.get("open_conflicts", ())), row.get("read_set"), partial)
+                   tuple(row.get("open_conflicts", ())), row.get("read_set"), partial, row.get("turn"))
 
 
 class Snapshot(list):
@@ -816,6 +818,8 @@ class Client:
                     turn_first_at = lost_on
                 lost_on = editor._outrun
                 self._note_busy(lost_on)
+            finally:
+                editor._give_turns_back()
 
     def commit(self, writes: Iterable[dict], **options: Any) -> dict:
         """Apply items of POST /v1/write together or not at all. The options and the reply are those of POST /v1/transact."""
@@ -846,6 +850,8 @@ class Client:
                     raise
                 losses[transaction._outrun] += 1
                 turns_first = transaction._next_turns(losses)
+            finally:
+                transaction._reader._give_turns_back()
 
     def replay(self, rollback: str, functions: Mapping[str, Callable[[Transaction, Any], object]], *, dry_run: bool = False, merge: bool = False,
                reason: str | None = None) -> ReplayReport:
@@ -1266,6 +1272,7 @@ class Editor:
         # The time since _began is the run's own work, and no wait for a turn.
         self._turn_s, self._began = turn_s, time.monotonic()
         self._turns: set[str] = set()  # the keys at which it has waited for one
+        self._unspent: dict[str, str | None] = {}  # those turns that no save of its own has ended
         self._view = _View()
         self._outrun: str | None = None  # a key that someone else changed between its read and its save
         self._applied: list[tuple[str, str]] = []
@@ -1424,9 +1431,21 @@ class Editor:
         self._turns.add(key)
         asked = time.monotonic()
         try:
-            return self._client._get_in_turn(key, self._turn_s, fields)
+            record = self._client._get_in_turn(key, self._turn_s, fields)
+            self._unspent[key] = record._turn
+            return record
+        except Error as error:
+            self._unspent[key] = error._turn
+            raise
         finally:
             self._began += time.monotonic() - asked
+
+    def _give_turns_back(self) -> None:
+        """One that is left to run out holds up every editor behind it. One attempt is enough, as it does run out."""
+        for key, turn in self._unspent.items():
+            if turn:
+                with contextlib.suppress(Error):
+                    self._client._attempt("GET", f"{_record_path(key)}?declined_turn={turn}", None, {}, direct=self._client._node)
 
     def _await_turns(self, keys: Iterable[str]) -> None:
         """Take them in order, so that no two runs that begin with this wait for each other."""
@@ -1469,6 +1488,7 @@ class Editor:
         if op == "put" or view.whole.get(key, "") >= base:
             view.whole[key] = version
         self._applied.append((key, version))
+        self._unspent.pop(key, None)
         if key in self._turns:
             self._client._note_busy(key)
         return version
@@ -1668,6 +1688,7 @@ class Transaction:
             raise
         self.txn, self.versions = reply.get("txn"), {row["key"]: row["version"] for row in reply["results"]}
         for row in reply["results"]:
+            reader._unspent.pop(row["key"], None)
             if row.get("out_of_turn") or row["key"] in reader._turns:
                 self._client._note_busy(row["key"])
 

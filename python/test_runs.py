@@ -1,6 +1,7 @@
 """What the model in client/model_test.go leaves out of edits and transactions. `go test ./python` runs these on a cluster."""
 
 import asyncio
+import contextlib
 import datetime
 import enum
 import multiprocessing
@@ -26,6 +27,16 @@ class Runs(unittest.TestCase):
     def setUp(self) -> None:
         self.client = connect()
         self.addCleanup(self.client.close)
+
+    def test_a_run_that_saves_nothing_gives_its_turn_back(self) -> None:
+        self.client.put("unspent/there", 1)
+        for key, run in ("unspent/there", self.client.edit), ("unspent/absent", self.client.transact):
+            with self.subTest(key), unittest.mock.patch.object(recant, "_LEAST_TURN_S", 10), unittest.mock.patch.object(recant, "_BUSY_S", 600):
+                self.client._note_busy(key)
+                with contextlib.suppress(recant.Error):
+                    run(lambda handle: handle.get(key))
+                written = self.client.call("PUT", "/v1/records/" + key, {"value": 2, "overwrite": True})
+                self.assertNotIn("out_of_turn", written)
 
     def test_the_loser_of_a_race_for_a_number_takes_the_next(self) -> None:
         self.client.partition("next/")

@@ -74,13 +74,16 @@ func (s *Records) readInTurn(ctx context.Context, r *replica.Replica, req *wire.
 	if err != nil {
 		return nil, err
 	}
-	if _, err = r.Settle(ctx); err == nil {
+	term, err := r.Settle(ctx)
+	if err == nil {
 		resp, err = s.readNewest(ctx, r, req, r.Store().Batch(req.Keys), 0, int(req.MaxBytes))
 	}
 	if err != nil || len(resp.Records) == 0 {
 		s.turns.end(req.Keys[0], t)
+		return resp, err
 	}
-	return resp, err
+	resp.Records[0].Turn = uint64(turnOf(term, t)) // by which a holder who does not save gives it back
+	return resp, nil
 }
 
 // decline ends a turn with no write, and returns nil once what was offered with it is known to have been real.

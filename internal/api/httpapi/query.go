@@ -102,4 +102,14 @@ func (q *query) milliseconds(name string) uint32 {
 	})
 }
 
+func (q *query) turn(name string) uint64 {
+	return take(q, name, func(text string) (uint64, error) {
+		turn, err := strconv.ParseUint(text, 16, 64)
+		if err != nil || turn == 0 {
+			return 0, recantpb.Invalidf("%.40q is not a turn, as a read with turn_ms gives one", text)
+		}
+		return turn, nil
+	})
+}
+
 func enum[E apijson.Enum](q *query, name string) E { return take(q, name, apijson.ParseName[E]) }

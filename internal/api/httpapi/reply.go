@@ -62,7 +62,7 @@ const maxWholeBytes = 64 << 10
 var texts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (h *handler) reply(w http.ResponseWriter, status int, body any) {
-	if found, ok := body.(*apijson.Found); ok && len(found.Gaps) == 0 {
+	if found, ok := body.(*apijson.Found); ok && len(found.Gaps) == 0 && found.Turn == 0 {
 		h.replyFound(w, found)
 		return
 	}

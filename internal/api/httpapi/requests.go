@@ -8,7 +8,10 @@ import (
 func noInput[Req any](*input) (*Req, error) { return new(Req), nil }
 
 func getRequest(in *input) *recantpb.GetRequest {
-	return &recantpb.GetRequest{Keys: []string{in.name}, AsOf: in.query.asOf(), TurnMs: in.query.milliseconds("turn_ms"), Fields: in.query.each("field")}
+	return &recantpb.GetRequest{
+		Keys: []string{in.name}, AsOf: in.query.asOf(), Fields: in.query.each("field"),
+		TurnMs: in.query.milliseconds("turn_ms"), DeclinedTurn: in.query.turn("declined_turn"),
+	}
 }
 
 func writeRequest(op recantpb.Op) func(*input) (*recantpb.Write, error) {

@@ -8,7 +8,7 @@ import "cmp"
 // FoundTail ends a Found.
 const FoundTail = "}\n"
 
-// AppendHead appends all that comes before the value. The Found must have no gaps.
+// AppendHead appends all that comes before the value. The Found must have no gaps, and no turn.
 func (f Found) AppendHead(text []byte) []byte {
 	text = appendMember(appendRowHead(text, f.Key, f.Version, cmp.Or(f.Commit, f.Version), f.Actor), `,"read_set":`, readSetOf(f.Record))
 	for i, rollback := range f.OpenConflicts {

@@ -17,6 +17,7 @@ type Failure struct {
 	OpenConflicts []string        `json:"open_conflicts,omitempty"`
 	ReadSet       string          `json:"read_set,omitzero"`
 	Gaps          []*recantpb.Gap `json:"gaps,omitempty"`
+	Turn          version         `json:"turn,omitzero"`
 }
 
 // NotFound returns the reply to a read of one record that has no value.
@@ -25,7 +26,7 @@ func NotFound(r *recantpb.Record, gaps ...*recantpb.Gap) Failure {
 	if r.Version != 0 {
 		state = "was deleted"
 	}
-	return Failure{recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q %s", r.Key, state), version(r.Version), r.OpenConflicts, readSetOf(r), gaps}
+	return Failure{recantpb.Errorf(recantpb.Code_CODE_NOT_FOUND, "%q %s", r.Key, state), version(r.Version), r.OpenConflicts, readSetOf(r), gaps, version(r.Turn)}
 }
 
 // Found is the reply to a read of one record that has a value. It is encoded as a pointer.
@@ -109,7 +110,8 @@ func foundForm(f *Found) any {
 	return struct {
 		Record record          `json:",embed"`
 		Gaps   []*recantpb.Gap `json:"gaps,omitempty"`
-	}{form, f.Gaps}
+		Turn   version         `json:"turn,omitzero"`
+	}{form, f.Gaps, version(f.Turn)}
 }
 
 func changeForm(c *recantpb.Change) any {

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -23,6 +24,35 @@ func TestAPlanMarksItsDamage(t *testing.T) {
 	b.open("record?key=policy/1")
 	b.see("This value may be wrong", "has marked it")
 	b.inspect("marked-record")
+	b.open("records?prefix=policy/")
+	b.see("may be wrong")
+	b.lacks("open conflict")
+}
+
+func TestAnOpenPageDropsALiftedSuspension(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	call[object](s, "PUT", "/v1/suspensions/job", object{"reason": "why"})
+	s.signIn(b, "ann", "auditor", "operator")
+	b.open("rollbacks")
+	b.see("Suspended actors")
+	call[object](s, "DELETE", "/v1/suspensions/job", nil)
+	b.await("the suspension goes", func() bool { return !strings.Contains(b.text(), "Suspended actors") })
+}
+
+func TestRestoringAbsenceOverAbsenceErasesNothing(t *testing.T) {
+	slow.Test(t)
+	b, s := open(t)
+	call[object](s, "POST", "/v1/write", object{"writes": []object{
+		{"op": "put", "key": "policy/1", "value": 1, "run": "bad"}, {"op": "delete", "key": "policy/1", "overwrite": true, "actor": "bob"},
+	}})
+	id := call[struct{ ID string }](s, "POST", "/v1/rollbacks", object{"select": object{"run": "bad"}}).ID
+	s.signIn(b, "ann", "reader", "auditor", "resolver")
+	b.await("the rollback ends", func() bool { return call[struct{ State string }](s, "GET", "/v1/rollbacks/"+id, nil).State == "complete" })
+	b.open("conflict?id=" + id + "&key=policy/1")
+	b.press("Restore")
+	b.see("Afterwards")
+	b.lacks("erases later work")
 }
 
 func TestEnterTriesAGuardAndNeverSetsIt(t *testing.T) {

@@ -89,7 +89,7 @@ func TestANarrowWindowShowsWhatMatters(t *testing.T) {
 	for _, width := range []int64{1024, 1280} {
 		b.do(chromedp.EmulateViewport(width, 700))
 		for _, page := range [][3]string{
-			{"record", "?key=" + policyKey(0), "This value may be wrong"}, {"records", "?prefix=policy/", "open conflict"}, {"audit", "?actor=rate-fix-7", "2027-X"},
+			{"record", "?key=" + policyKey(0), "This value may be wrong"}, {"records", "?prefix=policy/", "may be wrong"}, {"audit", "?actor=rate-fix-7", "2027-X"},
 			{"rollbacks", "", id}, {"review", "?id=" + id, "The path back"},
 		} {
 			b.open(page[0] + page[1])

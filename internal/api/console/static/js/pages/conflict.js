@@ -128,7 +128,7 @@ const path = (steps) => h('ol.timeline', steps.map((step) => h('li', { 'data-op'
 const senders = new Map();
 
 /** Says that an action deletes the record, which it does if it leaves no value, and whose later work it erases. */
-const losses = (current, afterwards, { actors = [], fields = [] }) => (actors.length > 0 || (current && !afterwards)) &&
+const losses = (current, afterwards, { actors = [], fields = [] }) => (current ? actors.length > 0 || !afterwards : actors.length > 0 && afterwards) &&
   notice('warn', current && !afterwards ? 'This deletes the record' : 'This erases later work', actors.length > 0 &&
     h('p', 'It drops what ', h('bdi', actors.join(', ')), ' wrote', fields.length > 0 && [' to ', h('code', fields.map(fieldLabel).join(', '))], '.'));
 

@@ -112,14 +112,12 @@ const demands = ({ rule, actors, max_changes_per_run: run, max_changes_per_hour:
 const lastBreach = (last) => last && [h('div', author(last), ' at ', recordLink(last.key)), h('div.muted', `${last.at.slice(0, 19).replace('T', ' ')} UTC: ${last.why}`)];
 
 export function guardsPage() {
-  const suspended = suspensionTable();
   const refresh = () => region.update();
   const remove = (guard, save = ifUnchanged(guard.name, guard)) => dialog({
     title: `Remove the guard ${guard.name}?`, verb: 'Remove the guard', body: [h('p', 'Actors that it has suspended stay suspended.'), field('Reason', 'reason')],
     act: ({ reason }, send) => save(send, 'DELETE', { reason: reason || undefined }).then(refresh),
   });
   const draw = ({ guards }) => {
-    suspended?.refresh();
     return h('section.card', guards.length === 0 ? empty('No guards yet', 'A guard stops a bad job at its first wrong change. You can try one on past history first.') : table([
       { title: 'Guard', cell: ({ name }) => name, style: 'name' },
       { title: 'Prefix', cell: ({ prefix }) => prefix || h('span.muted', 'Every record'), style: 'name' },
@@ -134,5 +132,5 @@ export function guardsPage() {
     ], guards));
   };
   const region = live((options) => api.get('/v1/guards', {}, options), draw, () => 2000);
-  return [heading('Guards', { controls: button('Add a guard…', () => edit({}, refresh), { style: 'primary', role: 'operator' }) }), region, suspended];
+  return [heading('Guards', { controls: button('Add a guard…', () => edit({}, refresh), { style: 'primary', role: 'operator' }) }), region, suspensionTable()];
 }

@@ -20,7 +20,7 @@ export const readAsAllowed = (read) =>
 export const fieldNames = (text = '') => text.match(/("(\\.|[^"\\])*"|[^,])+/g)?.map((name) => name.trim());
 
 export const recordTable = (records) => table([
-  { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('open_conflict')]], style: 'name' },
+  { title: 'Key', cell: ({ key, open_conflicts: open }) => [recordLink(key, { 'data-row': true }), open && [' ', badge('may_be_wrong')]], style: 'name' },
   { title: 'Last changed (UTC)', cell: ({ key, version }) => changedAbout(key, version), style: 'tight' },
   { title: 'By', cell: actor, style: 'name' },
   { title: 'Value', cell: ({ value }) => h('code.oneline', clip(value.text, 200)), style: 'rest' },

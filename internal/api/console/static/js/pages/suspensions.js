@@ -2,12 +2,13 @@
 
 import * as api from '../lib/api.js';
 import { h } from '../lib/dom.js';
+import { visitSignal } from '../lib/route.js';
 import { hasRole, whyNotOperator } from '../lib/session.js';
 import { dialog } from '../ui/dialog.js';
 import { load } from '../ui/load.js';
 import { actions, button, card, field, notice, table, time } from '../ui/parts.js';
 
-/** A region that shows draw(suspensions, liftButton), if the token may list them and there are any. Its refresh() redraws it if they have changed. */
+/** A region that shows draw(suspensions, liftButton), if the token may list them and there are any. It follows their changes. */
 function suspended(draw) {
   if (!hasRole('auditor', 'operator')) return undefined;
   const lift = (actor) => dialog({
@@ -24,12 +25,14 @@ function suspended(draw) {
     return list.length > 0 && draw(list, liftButton);
   }, null);
   // Redrawing what has not changed would drop the focus. A failure is shown by the reload that meets it again.
-  region.refresh = async () => {
+  const refresh = async () => {
     if (refreshing || region.ariaBusy) return;
     refreshing = true;
     if (await fetchList().then((list) => JSON.stringify(list) !== shown, () => true)) await region.reload();
     refreshing = false;
   };
+  const timer = setInterval(() => region.isConnected && refresh(), 2000);
+  visitSignal().addEventListener('abort', () => clearInterval(timer));
   return region;
 }
 

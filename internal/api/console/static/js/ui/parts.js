@@ -8,7 +8,7 @@ import { whyNot } from '../lib/session.js';
 const TONES = {
   good: ['complete', 'resolved', 'reverted', 'up', 'leader', 'ready'],
   busy: ['running', 'building', 'planning', 'revert', 'resolve'],
-  warn: ['open', 'open_conflict', 'paused', 'undone', 'conflict', 'doubtful', 'catching_up', 'healing', 'repairing', 'disputed', 'stalled', 'candidate'],
+  warn: ['open', 'may_be_wrong', 'paused', 'undone', 'conflict', 'doubtful', 'catching_up', 'healing', 'repairing', 'disputed', 'stalled', 'candidate'],
   bad: ['down', 'delete', 'deleted', 'would delete', 'disk_full', 'fenced', 'frozen', 'disputed'],
 };
 

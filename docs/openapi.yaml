@@ -21,6 +21,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/as_of"
         - $ref: "#/components/parameters/turn_ms"
+        - {name: declined_turn, in: query, schema: {$ref: "#/components/schemas/Turn"}, description: "Gives back a turn that no save will end."}
         - $ref: "#/components/parameters/only_fields"
       responses:
         "200":
@@ -1253,6 +1254,10 @@ components:
         open_conflicts: {type: array, items: {type: string}}
         read_set: {$ref: "#/components/schemas/ReadSet"}
         gaps: {$ref: "#/components/schemas/Gaps"}
+        turn: {$ref: "#/components/schemas/Turn"}
+    Turn:
+      type: string
+      description: Comes with a read that has turn_ms.
     ReadSet:
       type: string
       description: Opaque text that stands for all that a reply showed. Send it in a write's read_sets.
@@ -1301,6 +1306,7 @@ components:
         actor: {type: string}
         value: {$ref: "#/components/schemas/Value"}
         partial: {type: boolean, description: "The value has only the fields that were asked for. Never put it back."}
+        turn: {$ref: "#/components/schemas/Turn"}
         absent: {type: boolean, description: "Only in a read with no values: the key is absent or deleted."}
         error: {$ref: "#/components/schemas/Error"}
         open_conflicts: {type: array, items: {type: string}}

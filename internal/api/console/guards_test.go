@@ -48,7 +48,9 @@ func TestRestoringAbsenceOverAbsenceErasesNothing(t *testing.T) {
 	}})
 	id := call[struct{ ID string }](s, "POST", "/v1/rollbacks", object{"select": object{"run": "bad"}}).ID
 	s.signIn(b, "ann", "reader", "auditor", "resolver")
-	b.await("the rollback ends", func() bool { return call[struct{ State string }](s, "GET", "/v1/rollbacks/"+id, nil).State == "complete" })
+	b.await("the rollback ends", func() bool {
+		return call[struct{ State string }](s, "GET", "/v1/rollbacks/"+id, nil).State == "complete"
+	})
 	b.open("conflict?id=" + id + "&key=policy/1")
 	b.press("Restore")
 	b.see("Afterwards")

@@ -50,10 +50,9 @@ const actorsOf = ({ select }) => [select?.actor ?? []].flat();
 
 export function rollbackPage({ id = '' }) {
   const [state, buttons, suspended, review] = Array.from({ length: 4 }, () => h('div.region'));
-  let latest, suspensions;
+  let latest;
   const status = live((limit) => api.get(api.path`/v1/rollbacks/${id}`, {}, limit), (rollback) => {
-    if (!latest) fill(suspended, (suspensions = suspensionNotices(actorsOf(rollback))));
-    else if (suspensions) suspensions.refresh();
+    if (!latest) fill(suspended, suspensionNotices(actorsOf(rollback)));
     const changed = rollback.state !== latest?.state;
     latest = rollback;
     if (changed) {

@@ -21,7 +21,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/as_of"
         - $ref: "#/components/parameters/turn_ms"
-        - {name: declined_turn, in: query, schema: {$ref: "#/components/schemas/Turn"}, description: "Gives back a turn that no save will end."}
+        - $ref: "#/components/parameters/declined_turn"
         - $ref: "#/components/parameters/only_fields"
       responses:
         "200":
@@ -1196,6 +1196,7 @@ components:
     permit: {name: permit, in: query, schema: {$ref: "#/components/schemas/Permit"}}
     deleted: {name: deleted, in: query, schema: {type: boolean, enum: [true]}, description: "Only the keys whose revert deletes the record."}
     only_fields: {name: field, in: query, schema: {$ref: "#/components/schemas/OnlyFields"}}
+    declined_turn: {name: declined_turn, in: query, schema: {$ref: "#/components/schemas/Turn"}, description: "Gives back a turn that no save will end."}
     turn_ms:
       name: turn_ms
       in: query
@@ -2344,6 +2345,8 @@ components:
         lacking: {type: string, description: Why not.}
         cut: {$ref: "#/components/schemas/Version"}
         lag_s: {type: number, description: "The age of the cut, up to which it has every change."}
+        incomplete: {type: string, description: "What keeps it from being whole: it could not take over, it is far behind, or some mirror is not in step."}
+        held_by: {type: string, description: What holds its cut back.}
     NodeAddress:
       type: object
       required: [name, grpc, http]

@@ -3,12 +3,14 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"runtime"
 	"sync"
 	"testing"
 
 	"github.com/harbor-mutual/recant/client"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/node/nodetest"
 	"github.com/harbor-mutual/recant/recantpb"
 )
@@ -84,6 +86,28 @@ func TestAFunctionChangesNothingPastItsHandle(t *testing.T) {
 	if got := len(history(t, c, "account")) + len(history(t, c, "fee")); got != 2 {
 		t.Errorf("there are %d changes", got)
 	}
+}
+
+func TestAWriteThatAFunctionHandsToAGoroutineIsAppliedOnce(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := nodetest.Start(t, 1), t.Context()
+	c, rival, runs := nodes.Dial(), nodes.Dial(), 0
+	mustPut(t, c, "account", "0")
+	err := runners["a transaction"](ctx, c, "account", func() (err error) {
+		if runs++; runs == 1 {
+			mustPut(t, rival, "account", "2")
+		}
+		meanwhile(func() { _, err = c.Put(ctx, overwrite("fee", "5")) })
+		return err
+	})
+	if err != nil && client.CodeOf(err) != client.CodeInvalid {
+		t.Fatal(err)
+	}
+	var broken error
+	if fees := len(history(t, c, "fee")); fees > 1 {
+		broken = fmt.Errorf("one transaction charged %d fees", fees)
+	}
+	knownbug.Shows(t, "thread-in-function-writes-at-every-run", broken)
 }
 
 func TestAFunctionHoldsUpNoOtherGoroutineOrClient(t *testing.T) {

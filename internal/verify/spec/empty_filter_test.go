@@ -1,11 +1,13 @@
 package spec
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -59,4 +61,19 @@ func TestOverGRPCAnEmptyListAloneUndoesNothing(t *testing.T) {
 			t.Errorf("the selector %v gave %v", sel, err)
 		}
 	}
+}
+
+func TestOverGRPCAnAuditOfNoKeysShowsNothing(t *testing.T) {
+	c := start(t)
+	c.set(c.name("policy"), 1)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.site.cluster.Token)
+	page, err := recantpb.NewRecantClient(c.site.cluster.Conn(t, 0)).Audit(ctx, &recantpb.AuditRequest{Prefix: c.name("policy"), Keys: []string{}})
+	if err != nil && recantpb.CodeOf(err) != recantpb.Code_CODE_INVALID {
+		t.Fatal(err)
+	}
+	var broken error
+	if len(page.GetChanges()) > 0 {
+		broken = fmt.Errorf("an audit of no keys gave a change to %q", page.Changes[0].Key)
+	}
+	knownbug.Shows(t, "grpc-empty-key-list-audits-everything", broken)
 }

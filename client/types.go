@@ -120,6 +120,7 @@ type Write struct {
 	// IfClean makes the write fail with CodeMarked if its record or one in Reads has OpenConflicts, or one in ReadSets had when it was read.
 	IfClean bool
 	// IfNew makes a put that only creates fail with CodeVersionMismatch if the record was deleted.
+	// It does the same for one with Overwrite, in a cluster of format 6 or later.
 	IfNew bool
 	// Reads are the versions of other records that the change was built on. A rollback of one of
 	// them flags this change.

@@ -7516,6 +7516,18 @@ func (m *RoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.KeepsDeleted {
+		i--
+		if m.KeepsDeleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.TakesHedges {
 		i--
 		if m.TakesHedges {
@@ -12063,6 +12075,9 @@ func (m *RoutesResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TakesHedges {
+		n += 3
+	}
+	if m.KeepsDeleted {
 		n += 3
 	}
 	if len(m.StandbyNodes) > 0 {
@@ -31819,6 +31834,26 @@ func (m *RoutesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesHedges = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsDeleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsDeleted = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandbyNodes", wireType)

@@ -223,7 +223,7 @@ func checkCondition(write *recantpb.Write, head store.Record) *recantpb.Error {
 		return recantpb.Errorf(recantpb.Code_CODE_EXISTS, "%q exists, at version %s; give if_version to replace it", write.Key, head.Version)
 	case createsOnly(write) && head.Value != nil:
 		return recantpb.Errorf(recantpb.Code_CODE_EXISTS, "%q exists, at version %s; give if_version or overwrite to replace it", write.Key, head.Version)
-	case write.IfNew && head.Version != 0:
+	case write.IfNew && head.Version != 0 && head.Value == nil:
 		return recantpb.Errorf(recantpb.Code_CODE_VERSION_MISMATCH, "%q was deleted, at version %s", write.Key, head.Version)
 	case write.Op == recantpb.Op_OP_DELETE && head.Version != 0 && write.Finding.GetSettles(): // it may keep a record deleted
 	case write.Op != recantpb.Op_OP_PUT && head.Value == nil:

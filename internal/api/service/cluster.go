@@ -26,7 +26,7 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 		}
 		routes := s.deps.Router.Routes()
 		routes.Partitions = c.partitionsInReach(routes.Partitions)
-		routes.CallerPrefixes = c.claims.Prefixes
+		routes.CallerPrefixes, routes.KeepsDeleted = c.claims.Prefixes, s.deps.Router.Layout().Has(format.KeptDeletions)
 		if s.deps.Router.Layout().Has(format.Guards) {
 			routes.CallerSubject, routes.CallerActor = c.claims.Subject, c.actor
 		}

@@ -60,7 +60,7 @@ func (s *Service) transact(ctx context.Context, c Caller, req *recantpb.Transact
 		if t.IfClean || slices.ContainsFunc(t.Writes, (*recantpb.Write).GetIfClean) {
 			clean = clean.with(i, t)
 		}
-		refusal := s.shareIntent(t)
+		refusal := cmp.Or(s.shareIntent(t), s.checkKeepsDeleted(t.Writes...))
 		if refusal == nil {
 			var left readset.LeftOut
 			newest[i], refusal = c.prepareTransaction(t, s.mostWrites(t), &left, func(open []readset.Doubt) { doubts = doubts.with(i, open) })

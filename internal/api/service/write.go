@@ -3,8 +3,10 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/harbor-mutual/recant/internal/access/auth"
+	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/jsondoc"
 	"github.com/harbor-mutual/recant/internal/base/readset"
 	"github.com/harbor-mutual/recant/internal/records"
@@ -39,7 +41,7 @@ func (s *Service) Write(ctx context.Context, c Caller, req *recantpb.WriteReques
 			var left readset.LeftOut
 			open, refusal := c.prepare(w, &left)
 			absent = absent.with(i, left)
-			refusal = cmp.Or(refusal, s.prepareIntent(w.GetIntent()))
+			refusal = cmp.Or(refusal, s.prepareIntent(w.GetIntent()), s.checkKeepsDeleted(w))
 			if doubts = doubts.with(i, open); refusal != nil {
 				b.refuseIf(i, refusal)
 				if err := c.Ticket.HoldRows(b.refusalBytes); err != nil {
@@ -154,14 +156,19 @@ func (c Caller) prepareMember(w *recantpb.Write, left *readset.LeftOut) error {
 	return err
 }
 
+func (s *Service) checkKeepsDeleted(writes ...*recantpb.Write) error {
+	asked := slices.ContainsFunc(writes, func(w *recantpb.Write) bool { return w.GetIfNew() && w.GetOverwrite() })
+	return require(!asked || s.deps.Router.Layout().Has(format.KeptDeletions), "if_new with overwrite needs the upgrade to be finalized")
+}
+
 // checkOp checks that a write has the content and the condition that its op calls for.
 func checkOp(w *recantpb.Write) error {
 	conditional, hasValue := w.IfVersion != 0 || w.IfPrevious, len(w.Value) > 0
 	if w.IfVersion != 0 && (w.Overwrite || w.Unconditional) {
 		return recantpb.Invalidf("if_version cannot go with overwrite or unconditional")
 	}
-	if w.IfNew && (w.Op != recantpb.Op_OP_PUT || w.IfVersion != 0 || w.Overwrite) {
-		return recantpb.Invalidf("if_new is for a put with neither if_version nor overwrite")
+	if w.IfNew && (w.Op != recantpb.Op_OP_PUT || w.IfVersion != 0) {
+		return recantpb.Invalidf("if_new is for a put with no if_version")
 	}
 	switch w.Op {
 	case recantpb.Op_OP_PUT:

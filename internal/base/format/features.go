@@ -9,6 +9,8 @@ type Feature Number
 const (
 	// Records and transactions.
 
+	// KeptDeletions lets a put have both if_new and overwrite. The last release's leader would refuse it for a live record.
+	KeptDeletions Feature = 6
 	// NamedTxns gives a change's transaction in the steps of a conflict's path, and in a signed CSV export, whose cursor says so.
 	NamedTxns Feature = 5
 	// RecordCommits gives a record its commit time.

@@ -78,7 +78,7 @@ func (o Options) apply(ctx context.Context, c *client.Client, batch []Outcome) {
 		case row.replacesSource() && row.foundDeleted() && row.found.Version != row.Source:
 			row.failDeleted()
 		default:
-			row.Write.IfNew = row.createsOnly() && !o.Recreate // it may be created and deleted before the write arrives
+			row.Write.IfNew = !o.Recreate && (row.createsOnly() || row.overwrites() && o.keepsDeleted) // it may be deleted before the write arrives
 			o.judge(row)
 		}
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Checked func(rows int)
 
 	grant service.Grant
+	// keepsDeleted says that the cluster can refuse an overwrite of a deleted record.
+	keepsDeleted bool
 	// guards has the counts of one pass.
 	guards *foresight.Guards
 	// replayChecked says that every row of a replay has passed. The records may from then on be of its own making.
@@ -69,6 +71,11 @@ func Run(ctx context.Context, c *client.Client, file *intake.File, o Options, re
 	if o.grant, err = service.AskGrant(ctx, c.Service()); err != nil {
 		return err
 	}
+	routes, err := c.Service().Routes(ctx, &recantpb.RoutesRequest{})
+	if err != nil {
+		return err
+	}
+	o.keepsDeleted = routes.KeepsDeleted
 	if !o.DryRun {
 		if err := o.check(ctx, c, file, report); err != nil {
 			return err

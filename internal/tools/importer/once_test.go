@@ -67,7 +67,7 @@ func dialTapped(t *testing.T, cluster *nodetest.Cluster, retryFor time.Duration,
 // deliver gives a node the writes of a request that was held up.
 func deliver(t *testing.T, c *client.Client, held *recantpb.WriteRequest) {
 	for _, w := range held.Writes {
-		_, err := c.Put(t.Context(), client.Write{Key: w.Key, Value: w.Value, Overwrite: w.Overwrite, IfChanged: w.IfChanged, IdempotencyKey: string(w.IdempotencyKey)})
+		_, err := c.Put(t.Context(), client.Write{Key: w.Key, Value: w.Value, Overwrite: w.Overwrite, IfNew: w.IfNew, IfChanged: w.IfChanged, IdempotencyKey: string(w.IdempotencyKey)})
 		if err != nil && client.CodeOf(err) != client.CodeUnchanged {
 			t.Error(err)
 		}

@@ -49,7 +49,7 @@ func isWholePEM(text []byte) bool {
 
 // checkReplaces returns why callers are better off with the last chain.
 func (c *chain) checkReplaces(last *chain, now time.Time) error {
-	if last.checkDates(now) != nil {
+	if stillGood := last.checkDates(now) == nil; !stillGood {
 		return nil
 	}
 	// A file that ends just after its leaf is sound PEM. Only the last chain shows that its issuer is no root.

@@ -102,6 +102,7 @@ func writeSpoilers() []spoiler {
 		{"faithful-records", "a forgotten read", func(s *scene) { s.w.Reads = nil }},
 		{"faithful-records", "a forgotten scan", func(s *scene) { s.total(&pb.ScanRange{Prefix: "w", AsOf: 1}).Scans = nil }},
 		{"faithful-records", "a forgotten read set", func(s *scene) { s.writes[s.w].Shown = []*pb.Ref{ref(s.zBad)} }},
+		{"faithful-records", "a forgotten absence", func(s *scene) { s.writes[s.w].Shown = []*pb.Ref{{Key: "none", Version: pb.NeverExisted}} }},
 		{"faithful-records", "a change that nobody sent", func(s *scene) { s.Writes = without(s.Writes, s.writes[s.w]) }},
 		{"linearizable-keys", "a stale leader's read", func(s *scene) { s.read.Rows[0] = row(s.xGood) }},
 		{"linearizable-keys", "a read of a revert before its rollback", func(s *scene) { s.read.Rows[0] = row(s.revert) }},

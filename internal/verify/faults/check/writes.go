@@ -105,8 +105,13 @@ func (c *checker) compareWithRequest(e *entry) string {
 		return fmt.Sprintf("it was sent in no transaction, has the txn %q, and got %v", e.Txn, e.write.Attempts)
 	}
 	reads, scans := c.declared(e.write, e.commit)
+	// An absence is stored once for a transaction, with its first change, unless the key is one that it writes.
+	due := slices.DeleteFunc(slices.Clone(reads), func(read *pb.Ref) bool {
+		return read.Version == pb.NeverExisted &&
+			(e != e.members[0] || slices.ContainsFunc(e.write.Together(), func(w *history.Write) bool { return w.Request.Key == read.Key }))
+	})
 	// A gap may have taken the versions on which the rest of a transaction was built.
-	if (!subset(reads, e.Reads) || !subset(e.Reads, reads)) && !c.meetsGap(e.write.Txn, e.commit) {
+	if (!subset(due, e.Reads) || !subset(e.Reads, reads)) && !c.meetsGap(e.write.Txn, e.commit) {
 		return fmt.Sprintf("its reads are %v, not %v", e.Reads, reads)
 	}
 	if !slices.EqualFunc(e.Scans, scans, func(a, b *pb.ScanRange) bool { return proto.Equal(a, b) }) {

@@ -15,6 +15,7 @@ Most had one root. A rerun may write a record that the trace takes for clean. Th
 | A step that *upsets* a key stays open: it writes a new key, contradicts a clean version, or makes a new place in an index | `upsets.go` |
 | Nothing is settled on an upset key, on what was built on one, or after a missing function | `doubts.go` |
 | All batches are surveyed before any is settled | `session.go` |
+| Work that commits after the survey is taken in before anything later is settled. Before the finalize, the later work stays open as `changed` | `recent.go` |
 | A batch counts what it holds as decoded, and builds one page of calls at a time | `graph.go`, `calls.go` |
 
 Links, flags, the look after writing and the joining of sets by reads are gone. The trace still honours the sways that 0.5.0 stored, and a replay doubts their keys.
@@ -35,6 +36,17 @@ A missing function names no key, so there the fallback is the rule. It ends repl
 Work that fails, has no intent or has unknown inputs could also have written anything. Stopping at those too would be exact, and would let one edit by hand stop every replay. The promise excepts them.
 
 The plan also had no trimming before a finalize. That was for 0.4.0. Beside 0.5.0, a node must trim just as it does, or the same bytes hash differently. Ranges of absent keys became prefixes of 64 bytes, since each change of a transaction carries them all.
+
+## What it costs
+
+`BenchmarkReplay/go` has 53,000 conflicts, here on five cores of a machine whose load was about 60. The builds took turns.
+
+| Each run | 0.5.0 | With the survey |
+| --- | --- | --- |
+| Conflicts settled a second | 10,474; 10,500 | 4,967; 5,844 |
+| In a dry run | 13,686; 15,189 | 6,251; 6,745 |
+
+History is loaded twice. A list that fits one batch is not.
 
 ## Next
 

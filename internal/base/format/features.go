@@ -27,6 +27,8 @@ const (
 	Intents Feature = 5
 	// WidenedAbsences stores the reads of absent keys that do not fit as scans, and compares the repeats of such a transaction without them.
 	WidenedAbsences Feature = 6
+	// RecentSteps lets a replay ask the groups for the work that has committed since its survey.
+	RecentSteps Feature = 6
 
 	// Rollbacks and conflicts.
 

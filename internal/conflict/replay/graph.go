@@ -49,6 +49,8 @@ type graph struct {
 	// heeded has no doubts during a survey, whose findings must not depend on the order of its batches. edition is theirs when the steps began.
 	heeded  *doubts
 	edition int
+	// hasRecent says that it has all the work since the survey.
+	askedRecent, hasRecent bool
 
 	// A step is done, or else is in ready, stalled (for a load), calls, called, or another step's waiters.
 	ready, stalled, calls, called []*step

@@ -69,6 +69,7 @@ type Replays struct {
 	lines       *route.Method[*pb.LinesRequest, *pb.LinesResponse]
 	traced      *route.Method[*pb.TracedRequest, *pb.TracedResponse]
 	readers     *route.Method[*pb.ReadersRequest, *pb.ReadersResponse]
+	recent      *route.Method[*pb.RecentRequest, *pb.Keys]
 
 	mu sync.Mutex
 	// resting has the sessions that wait for their callers, by run. busy counts the others.
@@ -85,6 +86,7 @@ func New(d Deps) *Replays {
 	s.lines = route.Register(d.Router, "replay.lines", route.Leader, s.handleLines).ByKeys(keysAsked)
 	s.traced = route.Register(d.Router, "replay.traced", route.Leader, s.handleTraced)
 	s.readers = route.Register(d.Router, "replay.readers", route.Leader, s.handleReaders)
+	s.recent = route.Register(d.Router, "replay.recent", route.Leader, s.handleRecent)
 	// A replay that release 0.5.0 runs asks for the keys that earlier ones upset, to write them again. It is given none.
 	route.Register(d.Router, "replay.linked", route.Leader, func(context.Context, *replica.Replica, *rollbackpb.Scope) (*pb.Keys, error) { return &pb.Keys{}, nil })
 	if d.Lend != nil {

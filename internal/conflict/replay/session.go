@@ -46,6 +46,8 @@ type session struct {
 	surveyed bool
 	batches  int
 	doubts   *doubts
+	// surveyedTo is the moment up to which the first survey, and the batches since, look at all the work.
+	surveyedTo uint64
 
 	// seeds are the page's keys that have yet to be in a batch, and again those that are for its next try.
 	seeds, again     []string
@@ -72,12 +74,12 @@ func (s *Replays) resume(ctx context.Context, turn *pb.Turn, earlier *session) (
 		Replays: s, rollback: rec, dry: req.DryRun, merge: req.Merge, reason: req.Reason, fresh: true, pace: pace{leastCalls},
 		by:       records.Author{Subject: turn.Subject, Actor: turn.Actor, Prefixes: turn.Prefixes, After: hlc.Timestamp(turn.After)},
 		at:       &pb.Position{Run: at.Run, AsOf: at.AsOf, Page: at.Page, Pass: at.Pass, Terms: at.Terms},
-		reported: map[uint64]bool{}, seed: maphash.MakeSeed(), doubts: newDoubts(),
+		reported: map[uint64]bool{}, seed: maphash.MakeSeed(), doubts: newDoubts(), surveyedTo: at.AsOf,
 	}
 	if earlier != nil {
 		x.doubts, x.memos = earlier.doubts, earlier.memos
 		if x.surveyed = earlier.surveyed && earlier.at.Pass == at.Pass; x.surveyed {
-			x.nextPage = at.Page
+			x.nextPage, x.surveyedTo = at.Page, earlier.surveyedTo
 		}
 	}
 	if x.dry {

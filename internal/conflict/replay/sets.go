@@ -72,7 +72,10 @@ func (g *graph) sets() (sets []*set) {
 	for i, s := range g.order {
 		if homes[i] != nil {
 			into := setOf(homes[i])
-			if into.obstacle = cmp.Or(into.obstacle, s.failure); s.addsReads() {
+			if into.obstacle = cmp.Or(into.obstacle, s.failure); g.surveyed && g.outrunsSurvey(s) {
+				into.obstacle = cmp.Or(into.obstacle, tooBusy)
+			}
+			if s.addsReads() {
 				into.origins = append(into.origins, origin{s, false})
 			}
 		}

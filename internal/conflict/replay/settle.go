@@ -31,13 +31,18 @@ type part struct {
 // conclude is for a batch that has finished. It may have to be called again, or have the batch go on.
 func (x *session) conclude(ctx context.Context, job *budget.Job) error {
 	g := x.batch
-	g.noteDoubts()
+	if g.noteDoubts(); g.hasRecent && !g.overflowed {
+		x.surveyedTo = g.scope.AsOf
+	}
 	// The only batch of a survey need not be loaded twice.
 	x.surveyed = x.surveyed || x.batches == 1 && x.listed && len(x.seeds) == 0 && !g.mayShrink()
 	switch {
 	case !x.surveyed:
 		g.sets()
 		x.retryOverflow(g)
+	case !g.askedRecent && slices.ContainsFunc(g.order, g.outrunsSurvey):
+		job.Pause()
+		return g.addRecent(ctx)
 	case g.doubtsLag():
 		job.Pause()
 		return g.spreadDoubts(ctx)

@@ -119,6 +119,26 @@ func TestNothingIsSettledOnWhatAnOpenStepWouldHaveChanged(t *testing.T) {
 	}
 }
 
+func TestNothingIsSettledOnWhatWorkDuringTheReplayWouldHaveChanged(t *testing.T) {
+	t.Parallel()
+	b := open(t, 1)
+	b.overcharge("ann")
+	bad, err := b.Get(b.ctx, "premium/ann")
+	b.must(err)
+	fns := client.Functions{"pay": pay, "first": copying("premium/ann", "claim"), "claim": doubted("payout", "claim")}
+	b.run("first", fns["first"], "", 0)
+	id, clerk := b.undo("bad"), b.cluster.Dial()
+	meanwhile := sync.OnceFunc(func() {
+		for _, work := range [][2]string{{"pay", "out"}, {"claim", "claim"}} {
+			found, _ := clerk.Get(b.ctx, work[1])
+			_, err := clerk.Put(b.ctx, client.Write{Key: work[1], Value: bad.Value, IfVersion: found.Version, Reads: []client.Ref{bad.Ref()}, Intent: &client.Intent{Name: work[0]}})
+			b.must(err)
+		}
+	})
+	fns["first"] = func(tx *client.Tx, _ []byte) error { aside(meanwhile); return copying("premium/ann", "claim")(tx, nil) }
+	b.replay(id, fns, client.ReplayOptions{}, 0, "claim other_records, out other_records")
+}
+
 func TestNothingIsSettledAfterWorkWhoseFunctionIsMissing(t *testing.T) {
 	t.Parallel()
 	b := open(t, 1, func(o *node.Options) { o.ReplayPage = 1 })

@@ -759,6 +759,59 @@ func (x *Keys) GetTooLarge() bool {
 	return false
 }
 
+// RecentRequest asks for the open conflicts that work with an intent has written since a moment.
+type RecentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         *rollbackpb.Scope      `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	After         uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentRequest) Reset() {
+	*x = RecentRequest{}
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentRequest) ProtoMessage() {}
+
+func (x *RecentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentRequest.ProtoReflect.Descriptor instead.
+func (*RecentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecentRequest) GetScope() *rollbackpb.Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *RecentRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // ReadersRequest asks for the later changes that read or scanned some keys.
 type ReadersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -771,7 +824,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[10]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +836,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[10]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +849,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{10}
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadersRequest) GetScope() *rollbackpb.Scope {
@@ -825,7 +878,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[11]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +890,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[11]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +903,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{11}
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Watch) GetKey() string {
@@ -884,7 +937,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[12]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +949,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[12]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +962,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{12}
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadersResponse) GetReaders() []*Reader {
@@ -937,7 +990,7 @@ type Reader struct {
 
 func (x *Reader) Reset() {
 	*x = Reader{}
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[13]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1002,7 @@ func (x *Reader) String() string {
 func (*Reader) ProtoMessage() {}
 
 func (x *Reader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[13]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1015,7 @@ func (x *Reader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reader.ProtoReflect.Descriptor instead.
 func (*Reader) Descriptor() ([]byte, []int) {
-	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{13}
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reader) GetWatch() uint32 {
@@ -1001,7 +1054,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[14]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1066,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[14]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1079,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{14}
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Header) GetRollback() string {
@@ -1081,7 +1134,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[15]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1146,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[15]
+	mi := &file_internal_conflict_replay_replaypb_replay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1159,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{15}
+	return file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolve) GetReplaces() uint64 {
@@ -1221,7 +1274,10 @@ const file_internal_conflict_replay_replaypb_replay_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2\x13.recant.replay.KeysR\x06ranges\"7\n" +
 	"\x04Keys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1b\n" +
-	"\ttoo_large\x18\x02 \x01(\bR\btooLarge\"n\n" +
+	"\ttoo_large\x18\x02 \x01(\bR\btooLarge\"S\n" +
+	"\rRecentRequest\x12,\n" +
+	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\"n\n" +
 	"\x0eReadersRequest\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.recant.rollback.ScopeR\x05scope\x12.\n" +
 	"\awatches\x18\x02 \x03(\v2\x14.recant.replay.WatchR\awatches\"K\n" +
@@ -1263,7 +1319,7 @@ func file_internal_conflict_replay_replaypb_replay_proto_rawDescGZIP() []byte {
 	return file_internal_conflict_replay_replaypb_replay_proto_rawDescData
 }
 
-var file_internal_conflict_replay_replaypb_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_conflict_replay_replaypb_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_conflict_replay_replaypb_replay_proto_goTypes = []any{
 	(*Position)(nil),               // 0: recant.replay.Position
 	(*Turn)(nil),                   // 1: recant.replay.Turn
@@ -1275,51 +1331,53 @@ var file_internal_conflict_replay_replaypb_replay_proto_goTypes = []any{
 	(*TracedRequest)(nil),          // 7: recant.replay.TracedRequest
 	(*TracedResponse)(nil),         // 8: recant.replay.TracedResponse
 	(*Keys)(nil),                   // 9: recant.replay.Keys
-	(*ReadersRequest)(nil),         // 10: recant.replay.ReadersRequest
-	(*Watch)(nil),                  // 11: recant.replay.Watch
-	(*ReadersResponse)(nil),        // 12: recant.replay.ReadersResponse
-	(*Reader)(nil),                 // 13: recant.replay.Reader
-	(*Header)(nil),                 // 14: recant.replay.Header
-	(*Resolve)(nil),                // 15: recant.replay.Resolve
-	nil,                            // 16: recant.replay.Line.AtEntry
-	(*recantpb.ReplayRequest)(nil), // 17: recant.v1.ReplayRequest
-	(*rollbackpb.Scope)(nil),       // 18: recant.rollback.Scope
-	(recantpb.Op)(0),               // 19: recant.v1.Op
-	(*recantpb.Ref)(nil),           // 20: recant.v1.Ref
-	(*recantpb.ScanRange)(nil),     // 21: recant.v1.ScanRange
-	(*recantpb.Intent)(nil),        // 22: recant.v1.Intent
-	(*rollbackpb.Author)(nil),      // 23: recant.rollback.Author
-	(*rollbackpb.Sway)(nil),        // 24: recant.rollback.Sway
+	(*RecentRequest)(nil),          // 10: recant.replay.RecentRequest
+	(*ReadersRequest)(nil),         // 11: recant.replay.ReadersRequest
+	(*Watch)(nil),                  // 12: recant.replay.Watch
+	(*ReadersResponse)(nil),        // 13: recant.replay.ReadersResponse
+	(*Reader)(nil),                 // 14: recant.replay.Reader
+	(*Header)(nil),                 // 15: recant.replay.Header
+	(*Resolve)(nil),                // 16: recant.replay.Resolve
+	nil,                            // 17: recant.replay.Line.AtEntry
+	(*recantpb.ReplayRequest)(nil), // 18: recant.v1.ReplayRequest
+	(*rollbackpb.Scope)(nil),       // 19: recant.rollback.Scope
+	(recantpb.Op)(0),               // 20: recant.v1.Op
+	(*recantpb.Ref)(nil),           // 21: recant.v1.Ref
+	(*recantpb.ScanRange)(nil),     // 22: recant.v1.ScanRange
+	(*recantpb.Intent)(nil),        // 23: recant.v1.Intent
+	(*rollbackpb.Author)(nil),      // 24: recant.rollback.Author
+	(*rollbackpb.Sway)(nil),        // 25: recant.rollback.Sway
 }
 var file_internal_conflict_replay_replaypb_replay_proto_depIdxs = []int32{
-	17, // 0: recant.replay.Turn.request:type_name -> recant.v1.ReplayRequest
+	18, // 0: recant.replay.Turn.request:type_name -> recant.v1.ReplayRequest
 	0,  // 1: recant.replay.Turn.position:type_name -> recant.replay.Position
-	18, // 2: recant.replay.LinesRequest.scope:type_name -> recant.rollback.Scope
+	19, // 2: recant.replay.LinesRequest.scope:type_name -> recant.rollback.Scope
 	3,  // 3: recant.replay.LinesRequest.asks:type_name -> recant.replay.Ask
 	5,  // 4: recant.replay.LinesResponse.lines:type_name -> recant.replay.Line
 	6,  // 5: recant.replay.Line.base:type_name -> recant.replay.Entry
 	6,  // 6: recant.replay.Line.changes:type_name -> recant.replay.Entry
-	16, // 7: recant.replay.Line.at:type_name -> recant.replay.Line.AtEntry
-	19, // 8: recant.replay.Entry.op:type_name -> recant.v1.Op
-	20, // 9: recant.replay.Entry.reads:type_name -> recant.v1.Ref
-	21, // 10: recant.replay.Entry.scans:type_name -> recant.v1.ScanRange
-	22, // 11: recant.replay.Entry.intent:type_name -> recant.v1.Intent
-	18, // 12: recant.replay.TracedRequest.scope:type_name -> recant.rollback.Scope
-	21, // 13: recant.replay.TracedRequest.ranges:type_name -> recant.v1.ScanRange
+	17, // 7: recant.replay.Line.at:type_name -> recant.replay.Line.AtEntry
+	20, // 8: recant.replay.Entry.op:type_name -> recant.v1.Op
+	21, // 9: recant.replay.Entry.reads:type_name -> recant.v1.Ref
+	22, // 10: recant.replay.Entry.scans:type_name -> recant.v1.ScanRange
+	23, // 11: recant.replay.Entry.intent:type_name -> recant.v1.Intent
+	19, // 12: recant.replay.TracedRequest.scope:type_name -> recant.rollback.Scope
+	22, // 13: recant.replay.TracedRequest.ranges:type_name -> recant.v1.ScanRange
 	9,  // 14: recant.replay.TracedResponse.ranges:type_name -> recant.replay.Keys
-	18, // 15: recant.replay.ReadersRequest.scope:type_name -> recant.rollback.Scope
-	11, // 16: recant.replay.ReadersRequest.watches:type_name -> recant.replay.Watch
-	13, // 17: recant.replay.ReadersResponse.readers:type_name -> recant.replay.Reader
-	23, // 18: recant.replay.Header.author:type_name -> recant.rollback.Author
-	20, // 19: recant.replay.Resolve.reads:type_name -> recant.v1.Ref
-	21, // 20: recant.replay.Resolve.scans:type_name -> recant.v1.ScanRange
-	24, // 21: recant.replay.Resolve.sway:type_name -> recant.rollback.Sway
-	6,  // 22: recant.replay.Line.AtEntry.value:type_name -> recant.replay.Entry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	19, // 15: recant.replay.RecentRequest.scope:type_name -> recant.rollback.Scope
+	19, // 16: recant.replay.ReadersRequest.scope:type_name -> recant.rollback.Scope
+	12, // 17: recant.replay.ReadersRequest.watches:type_name -> recant.replay.Watch
+	14, // 18: recant.replay.ReadersResponse.readers:type_name -> recant.replay.Reader
+	24, // 19: recant.replay.Header.author:type_name -> recant.rollback.Author
+	21, // 20: recant.replay.Resolve.reads:type_name -> recant.v1.Ref
+	22, // 21: recant.replay.Resolve.scans:type_name -> recant.v1.ScanRange
+	25, // 22: recant.replay.Resolve.sway:type_name -> recant.rollback.Sway
+	6,  // 23: recant.replay.Line.AtEntry.value:type_name -> recant.replay.Entry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_conflict_replay_replaypb_replay_proto_init() }
@@ -1333,7 +1391,7 @@ func file_internal_conflict_replay_replaypb_replay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_conflict_replay_replaypb_replay_proto_rawDesc), len(file_internal_conflict_replay_replaypb_replay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

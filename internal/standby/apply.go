@@ -137,7 +137,7 @@ func (a *applier) divide(ctx context.Context, r *replica.Replica, layout *cluste
 
 // source takes in turn some nearby mirrors, and then the group's replicas.
 func (a *applier) source(near []cluster.NodeID) cluster.NodeID {
-	all := append(near, a.Host.Layout().Established(a.line.group)...)
+	all := slices.Concat(near, a.Host.Layout().Established(a.line.group))
 	return all[int(a.line.failures.Load())%len(all)]
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/recovery"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 )
@@ -25,8 +26,8 @@ var modelSeeds = flag.Uint64("model.seeds", 25, "how many seeds of the model to 
 
 type setup struct {
 	replicas, nodes int
-	// silences lets nodes go unheard. The one that keeps the only cut may be among them, so that cut is not promised.
-	silences bool
+	// silences lets nodes go unheard. The one that keeps the only cut may be among them, so that cut is checked only with wantsCut.
+	silences, wantsCut bool
 	// broken has the first node fail at every copy, for good.
 	broken bool
 	// planted changes what decide has said.
@@ -46,6 +47,18 @@ func TestTheStandbyAlwaysCatchesUpAndKeepsACut(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheOldCutOutlastsCopiesWithOneMirrorOrASilentNode(t *testing.T) {
+	for _, s := range []setup{{replicas: 1, nodes: 2}, {replicas: 3, nodes: 3, silences: true, wantsCut: true}} {
+		var broken error
+		for seed := uint64(0); seed < 1000 && broken == nil; seed++ {
+			if broken = explore(s, seed); broken != nil && !strings.Contains(broken.Error(), "no cut") {
+				t.Fatalf("seed %d: %v", seed, broken)
+			}
+		}
+		knownbug.Shows(t, "old-cut-can-be-lost-amid-copies", broken)
 	}
 }
 
@@ -133,11 +146,12 @@ func explore(s setup, seed uint64) error {
 		m.round()
 	}
 	for range m.rng.IntN(1500) {
-		if m.rng.IntN(25) == 0 {
+		switch {
+		case m.rng.IntN(25) == 0:
 			m.fault()
-		} else if m.rng.IntN(20) == 0 {
+		case m.rng.IntN(20) == 0:
 			m.tick()
-		} else {
+		default:
 			actions := m.actions()
 			actions[m.rng.IntN(len(actions))]()
 		}
@@ -486,7 +500,7 @@ func (m *model) check() error {
 			}
 		}
 	}
-	if _, lacking := recovery.TakeStock(m.layout, holdings).Takeover(m.setup.nodes); m.wasReady && lacking != "" && !m.silences {
+	if _, lacking := recovery.TakeStock(m.layout, holdings).Takeover(m.setup.nodes); m.wasReady && lacking != "" && (!m.silences || m.wantsCut) {
 		return fmt.Errorf("it has no cut any more: %s", lacking)
 	}
 	return nil

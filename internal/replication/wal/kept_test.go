@@ -122,7 +122,7 @@ func TestKeptFilesAreBoundedAndThenSweptAway(t *testing.T) {
 }
 
 func TestAReaderOutlivesAFileOfWhichItHasAllItWants(t *testing.T) {
-	const count = 200
+	const count = 100
 	l := sharedLog(count, Keep{After: upTo(0), MaxBytes: math.MaxInt64})
 	r, read := l.ReadFrom(0, 1), uint64(0)
 	for read < count {

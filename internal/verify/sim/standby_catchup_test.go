@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/knownbug"
 	"github.com/harbor-mutual/recant/internal/base/slow"
 	"github.com/harbor-mutual/recant/internal/verify/sim/simdisk"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -208,6 +209,27 @@ func TestTheLogIsKeptForTheSlowestMirror(t *testing.T) {
 		if r.awaitWholeStandby(); r.copies() != copies {
 			t.Fatalf("it took %d copies", r.copies()-copies)
 		}
+	})
+}
+
+func TestTheLogThatIsKeptForTheStandbyOutlastsARestart(t *testing.T) {
+	sh := shortLogs(1)
+	sh.keptLogBytes = 0
+	inRegions(t, sh, func(r *regions) {
+		copies := r.copies()
+		powerOff(r.standby...)
+		r.outrunTheLog()
+		for _, m := range r.machines {
+			m.stop()
+			m.start()
+			time.Sleep(3 * time.Second)
+		}
+		startAll(r.standby...)
+		var broken error
+		if r.awaitWholeStandby(); r.copies() != copies {
+			broken = fmt.Errorf("it took %d copies", r.copies()-copies)
+		}
+		knownbug.Shows(t, "restart-forgets-kept-log", broken)
 	})
 }
 

@@ -220,7 +220,9 @@ func (s *Records) judgeItem(r *replica.Replica, j *judge, req *wire.Writes, i in
 	}
 	if req.Transactions != nil {
 		for key := range req.Transactions[i].Keys() {
-			if err := s.checkKey(r, j.writer, key); err != nil {
+			if err := s.checkKey(r, j.writer, key); store.IsLocked(err) {
+				return cmp.Or(j.writer.CheckUnlocked(slices.Collect(req.Transactions[i].Keys())...), err)
+			} else if err != nil {
 				return err
 			}
 		}

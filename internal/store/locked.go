@@ -1,8 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/store/kv"
@@ -105,12 +109,18 @@ func (w *Writer) putLock(l *locks.Lock, row []byte) {
 	w.open.bytes, w.undoLocks = s.append(w.open.bytes), append(w.undoLocks, w.locks.Put(l))
 }
 
-// CheckUnlocked returns an error, which Fetching waits out, if a key may not be judged or written now.
-func (w *Writer) CheckUnlocked(key string) error {
-	if w.locks.Holds(key) {
-		return locked{w.locks, strings.Clone(key)}
+// CheckUnlocked returns an error, which Fetching waits out, if any of some keys may not be judged or written now.
+// Those that are needed together should be named together: one wait then does for them all.
+func (w *Writer) CheckUnlocked(keys ...string) error {
+	first := slices.IndexFunc(keys, w.locks.Holds)
+	if first < 0 {
+		return nil
 	}
-	return nil
+	wants := make([]locks.Entry, len(keys))
+	for i, key := range keys {
+		wants[i].Key = strings.Clone(key)
+	}
+	return locked{w.locks, wants[first].Key, wants}
 }
 
 // IsLocked reports whether an error is that of CheckUnlocked.
@@ -132,11 +142,42 @@ func Stuck(err error) *recantpb.Error {
 
 type locked struct {
 	keeper *locks.Keeper
-	key    string
+	// key is the first of wants that is locked.
+	key   string
+	wants []locks.Entry
 }
 
 func (l locked) Error() string { return l.Unwrap().Error() }
 
 func (l locked) Unwrap() error {
 	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "the call ended before the transaction that was ahead of it at %.100q", l.key)
+}
+
+// maxPlaceSlack bounds how long transactions wait for a fragment that has itself come to a standstill.
+const maxPlaceSlack = 2 * time.Second
+
+// places are a fragment's in the queues for its keys.
+type places struct {
+	keeper *locks.Keeper
+	ticket locks.Ticket
+	wants  []locks.Entry
+}
+
+// await queues for a lock's keys too. A job's fragment waits to be admitted, so the places last longer by what its last try took.
+func (p *places) await(ctx context.Context, l locked, took time.Duration) error {
+	if p.keeper != l.keeper {
+		p.leave()
+		*p = places{keeper: l.keeper, ticket: locks.Ticket{ID: rand.Uint64()}}
+	}
+	p.wants = slices.Concat(p.wants, l.wants) // the keeper still has the old slice
+	slices.SortFunc(p.wants, func(a, b locks.Entry) int { return strings.Compare(a.Key, b.Key) })
+	p.wants = slices.Compact(p.wants)
+	_, err := p.keeper.Await(ctx, p.ticket, p.wants, min(took, maxPlaceSlack))
+	return err
+}
+
+func (p *places) leave() {
+	if p.keeper != nil {
+		p.keeper.Leave(p.ticket)
+	}
 }

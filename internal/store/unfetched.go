@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/base/trail"
-	"github.com/harbor-mutual/recant/internal/store/locks"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -137,9 +135,13 @@ func Delayed(err error) bool {
 }
 
 // Fetching runs a fragment until it has any archived history that it needs, as one that reverts an old change may, and finds
-// none of its keys locked. No transaction gets a key that it has waited for before it does.
+// none of its keys locked. It keeps its place at every key that it has waited for, or transactions would take the first again
+// while it waited for the next. They wait meanwhile, so a fragment that can stop short of a locked key should.
 func Fetching(ctx context.Context, transact func() error) error {
+	var places places
+	defer places.leave()
 	for {
+		tried := time.Now()
 		err := transact()
 		if !Delayed(err) || ctx.Err() != nil {
 			return err
@@ -149,9 +151,7 @@ func Fetching(ctx context.Context, transact func() error) error {
 			if stuck := l.keeper.Stuck(l.key); stuck != nil {
 				return stuck
 			}
-			ticket := locks.Ticket{ID: rand.Uint64()}
-			defer l.keeper.Leave(ticket)
-			_, err = l.keeper.Await(ctx, ticket, []locks.Entry{{Key: l.key}}, 0)
+			err = places.await(ctx, l, began.Sub(tried))
 			if trail.Note(ctx, began, func() string { return "a transaction's lock" }); ctx.Err() == nil {
 				continue // if the key has become stuck, a batch can now fail that item alone
 			}

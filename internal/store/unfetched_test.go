@@ -1,14 +1,18 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/store/delta"
+	"github.com/harbor-mutual/recant/internal/store/locks"
 )
 
 func TestAFragmentGetsAllThatItNeedsOfTheArchive(t *testing.T) {
@@ -81,4 +85,61 @@ func TestAFragmentDoesNotHoldWhatItsValuesAreBuiltFrom(t *testing.T) {
 			t.Errorf("%d values of %d bytes took %d", len(cut), smallBytes, held)
 		}
 	})
+}
+
+// checkInRelays has each of some keys checked by one transaction after another, which overlap unless somebody older waits for it.
+func checkInRelays(ctx context.Context, keeper *locks.Keeper, keys []string, lasting time.Duration) {
+	for _, key := range keys {
+		go func() {
+			for checks := []locks.Entry{{Key: key, Shared: true}}; ctx.Err() == nil; time.Sleep(lasting / 2) {
+				if attempt := rand.Uint64(); keeper.Busy(locks.Ticket{Since: 1}, checks) == nil {
+					keeper.Put(&locks.Lock{Attempt: attempt, Stamp: 1, Entries: checks})
+					time.AfterFunc(lasting, func() { keeper.Put(&locks.Lock{Attempt: attempt}) })
+				}
+			}
+		}()
+	}
+	synctest.Wait()
+}
+
+func TestAFragmentGetsAllItsKeysFromTransactionsThatCheckThem(t *testing.T) {
+	const lasting = 100 * time.Millisecond
+	keys := make([]string, 30)
+	for i := range keys {
+		keys[i] = fmt.Sprint("policy/", i)
+	}
+	for name, c := range map[string]struct {
+		atOnce, attempts int
+		admission        time.Duration
+	}{
+		"meeting them one by one": {atOnce: 1, attempts: len(keys) + 1},
+		"naming them all":         {atOnce: len(keys), attempts: 2},
+		"slow to be admitted":     {atOnce: len(keys), attempts: 2, admission: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, stop := context.WithCancel(t.Context())
+				defer time.Sleep(lasting)
+				defer stop()
+				w, attempts := &Writer{locks: locks.NewKeeper(&locks.Table{})}, 0
+				checkInRelays(ctx, w.locks, keys, lasting)
+				check(t, Fetching(ctx, func() error {
+					if attempts++; attempts > c.attempts {
+						return errors.New("the transactions keep it waiting")
+					}
+					time.Sleep(c.admission)
+					for some := range slices.Chunk(keys, c.atOnce) {
+						if err := w.CheckUnlocked(some...); err != nil {
+							return err
+						}
+					}
+					return nil
+				}))
+				time.Sleep(lasting)
+				for _, key := range keys {
+					same(t, "transactions have the key again", w.locks.Holds(key), true)
+				}
+			})
+		})
+	}
 }

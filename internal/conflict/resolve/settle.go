@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -139,20 +140,31 @@ func (w *settler) commit(next string) error {
 	if err := w.settleLinked(); err != nil {
 		return err
 	}
-	return store.Fetching(w.Ctx, func() error { return w.commitChunk(next) })
+	for {
+		if err := store.Fetching(w.Ctx, func() error { return w.commitSome(next) }); err != nil || len(w.resolves) == 0 {
+			w.bytes = 0
+			return err
+		}
+	}
 }
 
-func (w *settler) commitChunk(next string) error {
+// commitSome writes as much of the chunk as one fragment can.
+func (w *settler) commitSome(next string) error {
 	var settled *pb.Settled
 	var resolved []string
+	var some []*resolve
 	err := w.resolver.index.Update(w.Ctx, w.Replica, replica.Bulk, func(sw *store.Writer) (err error) {
 		if settled, err = w.recheck(sw); err != nil {
 			return err
 		}
-		if resolved, err = w.write(sw, settled); err != nil {
+		some = w.beforeLock(sw)
+		if resolved, err = w.write(sw, some, settled); err != nil {
 			return err
 		}
-		settled.Next, settled.Done, settled.SettledAt = next, next == "", uint64(sw.Tick())
+		if settled.Next = next; len(some) < len(w.resolves) {
+			settled.Next = w.resolves[len(some)].key
+		}
+		settled.Done, settled.SettledAt = settled.GetNext() == "", uint64(sw.Tick())
 		return table.SetMessage(sw, table.SettledRow(w.req.GetJob()), settled)
 	}, func(m *marks.Marks) {
 		// No edit can come between a resolve and the stamp that ends its fragment.
@@ -161,8 +173,18 @@ func (w *settler) commitChunk(next string) error {
 	if err != nil {
 		return err
 	}
-	w.settled, w.resolves, w.bytes = settled, w.resolves[:0], 0
+	w.settled, w.resolves = settled, slices.Delete(w.resolves, 0, len(some))
 	return nil
+}
+
+// beforeLock returns the chunk up to a locked key, which the next fragment waits for.
+func (w *settler) beforeLock(sw *store.Writer) []*resolve {
+	for i, r := range w.resolves {
+		if i > 0 && !w.req.GetDry() && sw.CheckUnlocked(r.key) != nil {
+			return w.resolves[:i]
+		}
+	}
+	return w.resolves
 }
 
 // recheck returns the stored progress if the chunk is still wanted and still the next one.
@@ -181,11 +203,11 @@ func (w *settler) recheck(sw *store.Writer) (*pb.Settled, error) {
 	return stored, nil
 }
 
-// write resolves or skips each key of the chunk, and returns those that it wrote to.
-func (w *settler) write(sw *store.Writer, settled *pb.Settled) (resolved []string, err error) {
+// write resolves or skips each of some keys, and returns those that it wrote to.
+func (w *settler) write(sw *store.Writer, some []*resolve, settled *pb.Settled) (resolved []string, err error) {
 	by, skips := w.req.GetAuthor(), &pb.Skips{}
 	labels := change.Change{Rollback: w.Pass.GetId(), Run: w.req.GetJob(), Actor: by.GetActor(), Via: by.GetVia(), Reason: w.req.GetReason()}
-	for _, r := range w.resolves {
+	for _, r := range some {
 		skip, settledInSet, err := w.fateAt(sw, r)
 		switch {
 		case err != nil:

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ import (
 type gate struct {
 	sync.RWMutex
 	reads atomic.Int64
+	// within, if set, is a function's name. Only its reads come to the gate.
+	within string
 }
 
 // stallingFS holds up every read of the files with a suffix, while its gate is locked.
@@ -49,9 +52,11 @@ type stallingFile struct {
 }
 
 func (f stallingFile) ReadAt(data []byte, offset int64) (int, error) {
-	f.gate.reads.Add(1)
-	f.gate.RLock()
-	defer f.gate.RUnlock()
+	if f.gate.within == "" || strings.Contains(string(debug.Stack()), f.gate.within) {
+		f.gate.reads.Add(1)
+		f.gate.RLock()
+		defer f.gate.RUnlock()
+	}
 	return f.File.ReadAt(data, offset)
 }
 
@@ -153,24 +158,61 @@ func TestAGetLeavesAReadThatHangs(t *testing.T) {
 		get.Keys = append(get.Keys, fmt.Sprint("policy/", i))
 	}
 	putHistoryOnDisks(t, c)
+	hangGet(t, c, get, segments, label)
+}
+
+func TestAGetLeavesALookUpOfMarksThatHangs(t *testing.T) {
+	slow.Test(t)
+	tables, label := &gate{within: "index.lookUpMarks"}, new(gate)
+	c := nodetest.StartWith(t, 3, node.Init, func(o *node.Options) {
+		if strings.HasSuffix(o.Dir, "n1") {
+			o.FS = stallingFS{stallingFS{vfs.Default, ".sst", tables}, store.LabelFile, label}
+			o.ConflictMarkBytes, o.Store.CacheBytes = 1, 16<<10
+		}
+	})
+	db, get := c.Dial(), &recantpb.GetRequest{}
+	var bad, edits []client.Write
+	for i := range 200 {
+		key := fmt.Sprint("policy/", i)
+		get.Keys = append(get.Keys, key)
+		bad = append(bad, client.Write{Op: client.OpPut, Key: key, Value: []byte(`{"rate":0}`), Run: "bad"})
+		edits = append(edits, client.Write{Op: client.OpPatch, Key: key, Value: []byte(`{"tax":1}`), Unconditional: true})
+	}
+	for _, result := range slices.Concat(db.Write(t.Context(), bad), db.Write(t.Context(), edits)) {
+		succeed(t, result.Err)
+	}
+	undo, err := db.CreateRollback(t.Context(), &recantpb.CreateRollbackRequest{Select: &recantpb.Selector{Run: "bad"}})
+	succeed(t, err)
+	_, err = db.WaitRollback(t.Context(), undo.Id, nil)
+	succeed(t, err)
+	for _, record := range hangGet(t, c, get, tables, label) {
+		if !slices.Equal(record.OpenConflicts, []string{undo.Id}) {
+			t.Fatalf("a conflict was read as %v", record)
+		}
+	}
+}
+
+// hangGet has n1's disk hang at a get's read through a gate, and returns what that get is answered.
+func hangGet(t *testing.T, c *nodetest.Cluster, get *recantpb.GetRequest, files, label *gate) (records []*recantpb.Record) {
 	c.Restart(0) // which empties its caches
 	c.AwaitReady(0)
 	eventually(t, "n1 to lead", leads(t, c, true))
 
-	segments.Lock()
-	defer segments.Unlock()
+	files.Lock()
+	defer files.Unlock()
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.Token)
-	first, before, stalled := make(chan error, 1), segments.reads.Load(), recantpb.NewRecantClient(c.Conn(t, 0))
+	first, before, stalled := make(chan error, 1), files.reads.Load(), recantpb.NewRecantClient(c.Conn(t, 0))
 	go func() {
 		reply, err := stalled.Get(ctx, get)
-		for _, record := range reply.GetRecords() {
+		records = reply.GetRecords()
+		for _, record := range records {
 			if record.Error != nil {
 				err = record.Error
 			}
 		}
 		first <- err
 	}()
-	eventually(t, "the call to read the disk", func() bool { return segments.reads.Load() > before })
+	eventually(t, "the call to read the disk", func() bool { return files.reads.Load() > before })
 	label.Lock()
 	defer label.Unlock()
 	eventually(t, "n1 to hand over", leads(t, c, false))
@@ -180,6 +222,7 @@ func TestAGetLeavesAReadThatHangs(t *testing.T) {
 	case err := <-first:
 		succeed(t, err)
 	case <-time.After(30 * time.Second):
-		t.Error("the new leaders answer, and the first call still waits")
+		t.Fatal("the new leaders answer, and the first call still waits")
 	}
+	return records
 }

@@ -74,7 +74,7 @@ func (s *Rollbacks) unmark(ctx context.Context, by records.Author, rec *record.R
 	brief, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
 	if !rec.Abandoned && s.trace.Glance(brief, rec, by.After) != nil {
-		return nil //nolint:nilerr // the cancel has taken effect
+		return nil
 	}
 	return s.setMarks(ctx, rec.MarkOrder(true))
 }

@@ -70,9 +70,10 @@ type Client struct {
 	ctx  context.Context // ends with Close
 	stop context.CancelFunc
 
-	lines lines
-	busy  busyKeys
-	runs  runs
+	lines      lines
+	busy       busyKeys
+	turnQueues turnQueues
+	runs       runs
 
 	mu         sync.Mutex
 	nodes      map[string]*node // by address

@@ -79,7 +79,7 @@ func (e *Editor) readPresent(keys []string) ([]Record, error) {
 		if _, known := e.read.baseOf(keys[i]); !known {
 			var err error
 			turn := max(e.turn, e.client.busy.turnAt(keys[i]))
-			if e.offer, err = e.client.getOne(e.ctx, purpose{forUpdate: true, alone: true, turn: turn}, keys[i]); CodeOf(err) == CodeForbidden {
+			if e.offer, err = e.client.awaitTurn(e.ctx, purpose{forUpdate: true, alone: true, turn: turn}, keys[i]); CodeOf(err) == CodeForbidden {
 				return e.client.GetMany(e.ctx, keys) // it may not save either, but need not want to
 			} else if err != nil {
 				return nil, err
@@ -118,7 +118,7 @@ func (e *Editor) takePlainTurn(key string) {
 		return
 	}
 	asked := time.Now()
-	record, err := e.client.getOne(e.ctx, purpose{alone: true, turn: max(e.turn, e.client.busy.turnAt(key), time.Millisecond)}, key)
+	record, err := e.client.awaitTurn(e.ctx, purpose{alone: true, turn: max(e.turn, e.client.busy.turnAt(key), time.Millisecond)}, key)
 	e.tookTurn, e.began, e.plainTurns = err == nil, e.began.Add(time.Since(asked)), append(e.plainTurns, key)
 	if err == nil {
 		if e.unspent == nil {

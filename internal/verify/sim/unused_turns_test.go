@@ -83,3 +83,30 @@ func TestEditorsThatHaveGivenUpKeepNobodyWaiting(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogOfEditsWaitsWithoutAskingAgain(t *testing.T) {
+	const key, backlog = "counter", 1000
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		s.overwrite(s.machines[0], key, "0")
+		c := s.readyClient(key)
+		defer c.Close()
+		outrun := sync.OnceFunc(func() { s.overwrite(s.machines[0], key, "10") })
+		if err := editSlowly(s.t.Context(), c, key, outrun); err != nil { // so that the key is busy
+			t.Fatal(err)
+		}
+		s.getOne(s.machines[0], &recantpb.GetRequest{Keys: []string{key}, TurnMs: 1000})
+		var editors sync.WaitGroup
+		for range backlog {
+			editors.Go(func() {
+				if err := editSlowly(s.t.Context(), c, key, func() {}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		editors.Wait()
+		leader, _ := s.roles()
+		if asked := leader.metric(`request_seconds_count\{call="get_for_update"\}`); asked < backlog || asked > 1.1*backlog {
+			t.Errorf("%d edits asked for %v turns", backlog, asked)
+		}
+	})
+}

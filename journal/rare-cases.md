@@ -62,7 +62,7 @@ The trace has the last word. A stored resolve is tainted, and its key is an open
 
 ## Security
 
-- Until a node knows the agreed time, it judges expiry for those by its wall clock. If that time is set back, revoked tokens stay void, and so do expired ones: the cluster also counts how long it has run, and reads a provider's clock when it fetches the keys. It cannot count the time for which every node was off. So a token can also end before its date, and the refusal then says why: the clock of the server with the keys is ahead, or a node has returned that ran while the others were off. One of the cluster's own, or a join token, is refused while the time is before its issue by more than its lifetime and more than five minutes.
+- Until a node knows the agreed time, it judges expiry for those by its wall clock. If that time is set back, revoked tokens stay void, and so do expired ones: the cluster also counts how long it has run, and reads a provider's clock when it fetches the keys. A spell in which every node was off counts by the agreed time, for a week at most. So a token can also end before its date, and the refusal then says why: the clock of the server with the keys is ahead, or the nodes started with their clocks ahead. One of the cluster's own, or a join token, is refused while the time is before its issue by more than its lifetime and more than five minutes.
 
 A node tells an old file by a mark beside [its boot mark](../docs/architecture.md#restarts-an-old-disk-never-votes). Only its groups can tell whether it has run on another machine meanwhile.
 So after a restart it counts again once it has fetched the policy, or one of its groups with other voters has confirmed that it has not. After a reboot or a move, the changes

@@ -352,6 +352,7 @@ func (x *BackupHistory) GetReached() uint64 {
 type ReadBackupImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// To begin: the group, as for its history, and perhaps a `signed` of its own or an ancestor's. The bundles that this covers are left out.
+	// The image is signed with the key that this names. `{"key":KEY}` covers no bundles.
 	Group uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// To go on, in place of both.

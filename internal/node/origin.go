@@ -156,7 +156,8 @@ func (n *node) checkOrigin() error {
 // restoredOverseer is not ready while checkOrigin fails.
 type restoredOverseer struct {
 	overseer
-	node *node
+	node       *node
+	isReadOnly func(context.Context) bool
 }
 
 func (o restoredOverseer) Ready() error {

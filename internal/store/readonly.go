@@ -39,6 +39,12 @@ func (w *Writer) SetReadOnly(on bool) {
 
 func saysReadOnly(row string) bool { return row == "\x01" }
 
+// IsReadOnly reports whether a group has applied that order.
+func IsReadOnly(g *Group) bool {
+	row, _ := g.Row(Suspensions, readOnlyRow) // that table is in memory
+	return saysReadOnly(string(row))
+}
+
 // ReadOnly reports whether the group has that order. A fragment looks that up once.
 func (w *Writer) ReadOnly() (bool, error) {
 	if w.writable {

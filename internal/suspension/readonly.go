@@ -29,6 +29,24 @@ func parseReadOnly(value []byte, version uint64) (*recantpb.ReadOnlyState, error
 	return &recantpb.ReadOnlyState{ReadOnly: doc.ReadOnly, Version: version}, err
 }
 
+// IsReadOnly goes by this node's own replicas, so it waits for nobody. A node that has none reads the record.
+func (s *Suspensions) IsReadOnly(ctx context.Context) bool {
+	held := false
+	for _, g := range s.rt.Layout().AllGroups() {
+		if r := s.rt.Replica(g); r != nil {
+			if held = true; store.IsReadOnly(r.Store()) {
+				return true
+			}
+		}
+	}
+	if held {
+		return false
+	}
+	stored, _ := s.system.Read(ctx, s.readOnlyKey(), 0) // without its shard, the cluster has worse to report
+	state, err := parseReadOnly(stored.GetValue(), stored.GetVersion())
+	return err == nil && state.ReadOnly
+}
+
 // SetReadOnly makes the cluster refuse every change, or lifts that, and returns once every group obeys.
 func (s *Suspensions) SetReadOnly(ctx context.Context, by records.Author, req *recantpb.SetReadOnlyRequest) (*recantpb.ReadOnlyState, error) {
 	stored, err := s.system.Amend(ctx, by, s.readOnlyKey(), by.Request(strconv.FormatBool(req.ReadOnly)), func(stored *recantpb.Record) (system.Amendment, error) {

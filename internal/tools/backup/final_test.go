@@ -130,12 +130,18 @@ func TestAClusterStaysReadOnlyThroughRestartsAndSplitsUntilItIsReopened(t *testi
 	s.AwaitReady(0)
 	s.splitInto(2 * len(last.Groups))
 	s.wantReadOnly()
+	if advice := s.advice(); !strings.Contains(advice, "recant backup reopen") {
+		t.Errorf("the status says %q", advice)
+	}
 	if lack := must(last.Lacks(ctx, s.Client, func() {})); lack.Changes+lack.SystemChanges > 0 {
 		t.Errorf("the final backup lacks %+v", lack)
 	}
 
 	must(s.Backups().SetReadOnly(ctx, &recantpb.SetReadOnlyRequest{}))
 	s.put("staff", 100)
+	if advice := s.advice(); strings.Contains(advice, "read-only") {
+		t.Errorf("after the reopening, the status says %q", advice)
+	}
 	if lack := must(last.Lacks(ctx, s.Client, func() {})); lack.Changes != 100 || lack.SystemChanges != 1 {
 		t.Errorf("after a reopening and 100 writes, the backup lacks %+v", lack)
 	}

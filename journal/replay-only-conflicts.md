@@ -13,7 +13,7 @@ Most had one root. A rerun may write a record that the trace takes for clean. Th
 | A rerun sees one moment, just before the commit. The first run's moments decide only whether to rerun | `calls.go`, `lists.go` |
 | A clean version is good. A tainted one that another rollback has decided on is unknown | `graph.go` |
 | A step that *upsets* a key stays open: it writes a new key, contradicts a clean version, or makes a new place in an index | `upsets.go` |
-| Nothing is settled on an upset key, on what was built on one, or after a missing function | `doubts.go` |
+| Nothing is settled after an open step that upsets a key, depends on one, or lacks its function. Once a person has settled the step, the key and what was built on it stay in doubt | `doubts.go` |
 | All batches are surveyed before any is settled | `session.go` |
 | Work that commits after the survey is taken in before anything later is settled. Before the finalize, the later work stays open as `changed` | `recent.go` |
 | A batch counts what it holds as decoded, and builds one page of calls at a time | `graph.go`, `calls.go` |
@@ -27,11 +27,13 @@ The plan was only to leave such steps open. That is not enough. A step that woul
 | Option | Verdict |
 | --- | --- |
 | Promise less | The replay itself would write a value that it had the means to know was wrong |
-| Settle nothing after the first such step | Sound and short, but one customer's other branch would hold up the whole day. It is the fallback, past 32 MiB of keys or 256 rounds |
+| Settle nothing after the first such step | Sound and short, but one customer's other branch holds up the whole day. Rejected at first, and now the rule while that step is open |
 | Load the clean history behind each input | A scan's rows would all have to be loaded. Not built |
-| Follow the upset key's readers forwards, and write nothing | Built. It is the walk that flagging will need |
+| Follow the upset key's readers forwards, and write nothing | Built, and wrong by itself. It is now for steps that a person has settled, and is the walk that flagging will need |
 
-A missing function names no key, so there the fallback is the rule. It ends replaying by two applications in turn, unless their work does not interleave. Holding back only new reads would have passed the tester's script, and failed once the function read the hold first.
+A tester (a model) broke that walk in two ways within minutes. Work behind a shared counter was never run, so its own other records were not known. And resolving the step dropped its doubts, though the past versions stayed wrong. So the first survey now takes in resolved conflicts too, and is repeated once it has found keys in doubt. The random days then showed an early conflict being closed though a later step would have changed it.
+
+A missing function names no key either. Stopping there ends replaying by two applications in turn, unless their work does not interleave. Holding back only new reads would have passed the tester's script, and failed once the function read the hold first.
 
 Work that fails, has no intent or has unknown inputs could also have written anything. Stopping at those too would be exact, and would let one edit by hand stop every replay. The promise excepts them.
 
@@ -54,4 +56,4 @@ Flag an upset key and its readers, durably, before anything is written. Those ar
 
 ## The test
 
-`twodays/model.go` plays the day in memory, and notes which records a replay cannot know. Only those may be wrong and unlisted. On a steady day, whose branches write the same records, nothing may stay open.
+`twodays/model.go` plays the day in memory, and notes which records a replay cannot know. Only those may be wrong and unlisted, and what a replay has written must be right as of its last real change. On a steady day, whose branches write the same records, nothing may stay open.

@@ -5,4 +5,4 @@
 - **Cause:** One batch depended on what another would write.
 - **Fix:** Every replay surveys all its batches before it settles any. [The design](../replay-only-conflicts.md) has the reasons.
 - **Cost:** Past 5,000 conflicts, history is loaded twice.
-- **Test:** `replay.TestNothingIsSettledOnWhatAnOpenStepWouldHaveChanged`.
+- **Test:** `replay.TestNothingIsSettledOnWhatAStepWouldHaveChanged`.

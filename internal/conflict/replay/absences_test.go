@@ -42,7 +42,10 @@ func TestAReaderOfManyAbsentKeysIsFound(t *testing.T) {
 	b.run("b", fns["b"], "", 0)
 	id := b.undo("bad")
 	b.wantOpen(id, 3) // the widened reads are not tainted by the job's key in their range
-	b.replay(id, fns, client.ReplayOptions{}, 0, "a other_records, b other_records, out other_records")
+	b.keep(id, "out")
+	b.replay(id, fns, client.ReplayOptions{}, 0, "a other_records, b other_records")
+	b.keep(id, "a")
+	b.replay(id, fns, client.ReplayOptions{}, 0, "b other_records")
 }
 
 // repeatReordered sends a write and two kinds of transaction, and then each again with its absent keys reversed. It returns what the repeats got.

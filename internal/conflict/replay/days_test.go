@@ -19,12 +19,13 @@ func TestRandomDaysWithASecondJobOrWorkWithNoIntentLeaveNothingWrongUnflagged(t 
 	for _, kind := range []twodays.Day{
 		{Name: "rival", Rival: true, Steady: true, Customers: 3, Steps: 60},
 		{Name: "untold", Untold: true, Customers: 3, Steps: 24},
-		{Name: "batches", Customers: 12, Steps: 30},
+		{Name: "batches", Lacking: true, Customers: 12, Steps: 30},
+		{Name: "steady", Lacking: true, Steady: true, Live: true, Customers: 5, Steps: 30},
 	} {
 		t.Run(kind.Name, func(t *testing.T) {
 			t.Parallel()
 			b := open(t, 1, func(o *node.Options) {
-				if kind.Name == "batches" {
+				if kind.Lacking {
 					o.ReplayPage = 3
 				}
 			})

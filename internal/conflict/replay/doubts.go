@@ -13,8 +13,9 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
-// The trace has flagged all that a replay may find wrong, unless a step upsets a key (upsets.go). That step stays open, but the key's later
-// versions look clean, and so does all that was built on them. No other step may be settled on those, so they are in doubt.
+// The trace has flagged all that a replay may find wrong, unless a step upsets a key (upsets.go). That key's later versions look clean,
+// and so does all that was built on them, and any of that work might have written any record. So while such a step is open, all that
+// comes later is in doubt. Once a person has settled it, only the key's later versions are, and all that was built on those.
 
 // Past these, all that comes later is in doubt.
 const mostDoubtBytes, mostRounds = 32 << 20, 256
@@ -40,10 +41,12 @@ func (d doubt) precedes(other doubt) bool { return other.why == nil || d.since <
 type doubts struct {
 	keys map[string]doubt
 	// all is about every step.
-	all   doubt
-	bytes int
-	// edition counts the changes.
-	edition int
+	all doubt
+	// awaited has the keys that open steps upset. Their own conflicts stay open, however early.
+	awaited map[string]*obstacle
+	bytes   int
+	// edition counts the changes, and keysEdition those of keys.
+	edition, keysEdition int
 
 	// The readers of all keys but the fresh ones are in doubt too, as far as they had committed by spreadTo.
 	fresh    map[string]bool
@@ -52,7 +55,9 @@ type doubts struct {
 	sorted   []string
 }
 
-func newDoubts() *doubts { return &doubts{keys: map[string]doubt{}, fresh: map[string]bool{}} }
+func newDoubts() *doubts {
+	return &doubts{keys: map[string]doubt{}, fresh: map[string]bool{}, awaited: map[string]*obstacle{}}
+}
 
 func (d *doubts) add(key string, new doubt) {
 	switch {
@@ -61,7 +66,15 @@ func (d *doubts) add(key string, new doubt) {
 		d.addAll(new)
 	default:
 		d.keys[key], d.fresh[key], d.sorted = new, true, nil
-		d.bytes, d.edition = d.bytes+len(key)+rowBytes, d.edition+1
+		d.bytes, d.edition, d.keysEdition = d.bytes+len(key)+rowBytes, d.edition+1, d.keysEdition+1
+	}
+}
+
+func (d *doubts) await(key string, why *obstacle) {
+	if d.bytes > mostDoubtBytes {
+		d.addAll(doubt{0, why})
+	} else if d.awaited[key] == nil {
+		d.awaited[key], d.bytes = why, d.bytes+len(key)+len(why.why)+rowBytes
 	}
 }
 
@@ -87,22 +100,27 @@ func (d *doubts) inRange(scan change.Scan) *obstacle {
 	return nil
 }
 
-// noteDoubts takes them from the steps that are open. What a person has settled is taken as given.
+// noteDoubts takes them from the steps. One that a person has settled, and that cannot be run, is taken as given.
 func (g *graph) noteDoubts() {
 	for _, s := range g.order {
-		if s.failure == nil || !slices.ContainsFunc(s.keys, s.isOpenIn) {
-			continue
-		}
-		for _, l := range s.upsets {
-			g.doubts.add(l.key, doubt{s.commit, s.failure})
-		}
-		if s.lacksFunction && s.first.Tainted {
-			g.doubts.addAll(doubt{s.commit, obstaclef("no_function", "it comes after work that might have written any record: %s", s.failure.why)})
+		switch {
+		case s.failure == nil:
+		case !slices.ContainsFunc(s.keys, s.isOpenIn):
+			for _, l := range s.upsets {
+				g.doubts.add(l.key, doubt{s.commit, s.failure})
+			}
+		case s.lacksFunction && s.first.Tainted, s.first.Intent != nil && s.failure.code == otherRecords:
+			for _, l := range s.upsets {
+				g.doubts.await(l.key, s.failure)
+			}
+			if new := (doubt{s.commit, s.failure}); new.precedes(g.doubts.all) {
+				g.doubts.addAll(doubt{s.commit, obstaclef(s.failure.code, "it comes after %s, which is still open: %s", s, s.failure.why)})
+			}
 		}
 	}
 }
 
-var earlierRelease = &obstacle{"other_rollback", "it depends on a record with no conflict that a replay by release 0.5.0 changed"}
+var earlierRelease = &obstacle{otherRecords, "it depends on a record with no conflict that a replay by release 0.5.0 changed"}
 
 // noteSways doubts the keys that replays by release 0.5.0 upset.
 func (x *session) noteSways(ctx context.Context) error {

@@ -46,8 +46,7 @@ type graph struct {
 	order []*step
 	bytes int
 	wants
-	// heeded has no doubts during a survey, whose findings must not depend on the order of its batches. edition is theirs when the steps began.
-	heeded  *doubts
+	// edition is that of the doubts when the steps began.
 	edition int
 	// hasRecent says that it has all the work since the survey.
 	askedRecent, hasRecent bool
@@ -95,9 +94,7 @@ func stored(e *pb.Entry) value { return value{json: e.Value, source: e.Version} 
 
 func newGraph(x *session, scope *rollbackpb.Scope, seeds []string) *graph {
 	g := &graph{session: x, scope: scope, seeds: seeds, keys: make(map[string]*line, len(seeds)), steps: map[stepID]*step{}, wants: newWants()}
-	if g.heeded = newDoubts(); x.surveyed {
-		g.heeded, g.edition = x.doubts, x.doubts.edition
-	}
+	g.edition = x.doubts.edition
 	for _, key := range seeds {
 		g.line(key)
 	}
@@ -165,7 +162,7 @@ func (d *delay) waitFor(s *step) {
 
 // good returns a key's value at a moment. It means nothing if d has grown.
 func (g *graph) good(l *line, moment uint64, d *delay) value {
-	switch why := cmp.Or(l.obstacle, g.heeded.keys[l.key].at(moment)); {
+	switch why := cmp.Or(l.obstacle, g.doubts.keys[l.key].at(moment)); {
 	case why != nil:
 		return value{unknown: why}
 	case l.covers(moment):
@@ -191,6 +188,9 @@ func (g *graph) good(l *line, moment uint64, d *delay) value {
 			n = l.after(e.Restores)
 			continue
 		default:
+			if g.steps[idOf(l, e)] == nil {
+				g.addSteps(l, true)
+			}
 			s := g.steps[idOf(l, e)]
 			if !s.done {
 				d.waitFor(s)
@@ -247,7 +247,7 @@ func (g *graph) work(ctx context.Context, job *budget.Job, until time.Time) ([]*
 
 // heedDoubts has every step evaluated again. Those whose inputs stay the same need no new call.
 func (g *graph) heedDoubts() {
-	g.ready, g.finished, g.heeded, g.edition = slices.Clone(g.order), false, g.doubts, g.doubts.edition
+	g.ready, g.finished, g.edition = slices.Clone(g.order), false, g.doubts.edition
 	for _, s := range g.order {
 		g.bytes -= s.bytes
 		s.done, s.result = false, result{}

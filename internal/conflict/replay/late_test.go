@@ -195,5 +195,5 @@ func TestWhatReadARecordThatTheLastReleaseUpsetStaysOpen(t *testing.T) {
 	}, "", 0)
 	id := b.undo("bad")
 	b.payAsBefore(old, id)
-	b.replay(id, client.Functions{"pay": pay, "count": count}, client.ReplayOptions{}, 0, "count other_rollback")
+	b.replay(id, client.Functions{"pay": pay, "count": count}, client.ReplayOptions{}, 0, "count other_records")
 }

@@ -123,7 +123,7 @@ func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 		return nil
 	}
 	lines, obstacle := e.linesIn(r.scan, &e.delay)
-	e.failure = cmp.Or(e.failure, obstacle, e.heeded.inRange(r.scan))
+	e.failure = cmp.Or(e.failure, obstacle, e.doubts.inRange(r.scan))
 	moment, isNew := uint64(r.scan.AsOf), r.readAt == 0
 	values, place := make(map[string][]byte, len(r.stored)), placeIn(r.scan)
 	for _, row := range r.stored {

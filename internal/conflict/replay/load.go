@@ -250,7 +250,23 @@ func (g *graph) learn(l *line, answer *pb.Line) {
 	l.base, l.changes, l.onset = answer.Base, answer.Changes, answer.Onset
 	l.overruled, g.bytes = l.lastOverruled(), g.bytes+l.base.SizeVT()
 	for _, e := range l.changes {
-		if g.bytes += e.SizeVT() + changeBytes + rowBytes*(len(e.Reads)+2*len(e.Scans)); e.Tainted && !e.Target || l.onset != 0 && e.Version >= l.onset {
+		g.bytes += e.SizeVT() + changeBytes + rowBytes*(len(e.Reads)+2*len(e.Scans))
+	}
+	g.addSteps(l, false)
+}
+
+// addSteps makes steps of a key's changes that may be wrong. Those that a replay has settled upset nothing, so they wait until one is needed.
+func (g *graph) addSteps(l *line, replayedToo bool) {
+	var replayed uint64 // the last of a replay's resolves that no other comes before
+	for _, e := range l.changes {
+		if e.Own && e.Op == recantpb.Op_OP_RESOLVE && e.Run == "" {
+			break
+		} else if e.Run != "" && !replayedToo {
+			replayed = e.Version
+		}
+	}
+	for _, e := range l.changes {
+		if e.Tainted && !e.Target && e.Version > replayed || l.onset != 0 && e.Version >= l.onset {
 			g.addStep(l, e)
 		}
 	}

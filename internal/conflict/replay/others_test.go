@@ -80,10 +80,7 @@ func TestARollbackThatWasUndoneCanBeClosed(t *testing.T) {
 	b.undoSelected(&recantpb.Selector{Rollback: id})
 	for c, err := range b.Conflicts(b.ctx, &recantpb.ListConflictsRequest{Id: id, State: recantpb.ConflictState_CONFLICT_STATE_OPEN}) {
 		b.must(err)
-		found, err := b.Get(b.ctx, c.Key)
-		b.must(err)
-		_, err = b.Put(b.ctx, client.Write{Key: c.Key, Value: found.Value, IfVersion: found.Version, Resolves: id})
-		b.must(err)
+		b.keep(id, c.Key)
 	}
 	var broken error
 	if b.run("charge", charge, "ann", 0); b.isOpen(id, "account/ann") {

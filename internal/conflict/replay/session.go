@@ -42,10 +42,11 @@ type session struct {
 	failed bool
 	pace   pace
 
-	// A pass goes through the list twice. The first time is a survey, which only finds the doubts, so that no batch is settled without those of another.
-	surveyed bool
-	batches  int
-	doubts   *doubts
+	// A pass begins with a survey of the list, which only finds the doubts, so that no batch is settled without those of another.
+	// It is repeated if more keys are in doubt than sweptEdition had. The first takes in the conflicts that are resolved too.
+	surveyed, openOnly    bool
+	batches, sweptEdition int
+	doubts                *doubts
 	// surveyedTo is the moment up to which the first survey, and the batches since, look at all the work.
 	surveyedTo uint64
 
@@ -126,6 +127,8 @@ func (x *session) advance(ctx context.Context, results []*recantpb.ReplayResult)
 			x.seeds, x.again, x.tries = x.again, nil, x.tries+1
 		case !x.listed:
 			err = x.beginPage(ctx)
+		case !x.surveyed && x.batches > 0 && x.sweptEdition != x.doubts.keysEdition:
+			x.sweptEdition, x.listed = x.doubts.keysEdition, false
 		case !x.surveyed && x.batches > 0:
 			x.surveyed, x.listed, x.nextPage = true, false, x.at.Page
 		case x.dry || !x.fresh || x.at.Pass+1 == mostPasses:
@@ -148,7 +151,7 @@ func (x *session) beginPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	x.surveyed, x.batches = false, 0
+	x.surveyed, x.openOnly, x.batches = false, true, 0
 	x.at.AsOf, x.at.Page, x.at.Pass, x.nextPage, x.listed, x.fresh = uint64(now), "", x.at.Pass+1, "", false, false
 	for hash, leftOpen := range x.reported {
 		if !leftOpen {
@@ -159,11 +162,14 @@ func (x *session) beginPass(ctx context.Context) error {
 }
 
 func (x *session) beginPage(ctx context.Context) error {
+	state := recantpb.ConflictState_CONFLICT_STATE_OPEN
 	if x.surveyed {
 		x.at.Page = x.nextPage
+	} else if !x.openOnly {
+		state = recantpb.ConflictState_CONFLICT_STATE_UNSPECIFIED
 	}
 	page, err := x.deps.Lists.ListConflicts(ctx, x.by, &recantpb.ListConflictsRequest{
-		Id: x.rollback.ID, State: recantpb.ConflictState_CONFLICT_STATE_OPEN, AsOf: x.at.AsOf, Cursor: x.nextPage, Limit: uint32(x.deps.PageKeys),
+		Id: x.rollback.ID, State: state, AsOf: x.at.AsOf, Cursor: x.nextPage, Limit: uint32(x.deps.PageKeys),
 	})
 	if err != nil {
 		return err

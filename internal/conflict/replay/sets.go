@@ -21,6 +21,7 @@ type set struct {
 	// lines are those that get a resolve: the open conflicts.
 	lines    []*line
 	obstacle *obstacle
+	upsets   []*line
 	basis
 }
 
@@ -75,7 +76,7 @@ func (g *graph) sets() (sets []*set) {
 			if into.obstacle = cmp.Or(into.obstacle, s.failure); g.surveyed && g.outrunsSurvey(s) {
 				into.obstacle = cmp.Or(into.obstacle, tooBusy)
 			}
-			if s.addsReads() {
+			if into.upsets = append(into.upsets, s.upsets...); s.addsReads() {
 				into.origins = append(into.origins, origin{s, false})
 			}
 		}
@@ -92,7 +93,7 @@ func (s *set) add(g *graph, l *line) {
 	if l.final = g.good(l, g.scope.AsOf, new(delay)); l.obstacle == nil && l.overruled >= l.onset {
 		l.final.unknown = otherRollback
 	}
-	s.obstacle = cmp.Or(s.obstacle, l.final.unknown)
+	s.obstacle = cmp.Or(s.obstacle, l.final.unknown, g.doubts.awaited[l.key])
 	if l.final.detached && l.final.source != 0 {
 		s.sources = append(s.sources, change.Ref{Key: l.key, Version: hlc.Timestamp(l.final.source)})
 	}

@@ -37,10 +37,7 @@ func (x *session) conclude(ctx context.Context, job *budget.Job) error {
 	// The only batch of a survey need not be loaded twice.
 	x.surveyed = x.surveyed || x.batches == 1 && x.listed && len(x.seeds) == 0 && !g.mayShrink()
 	switch {
-	case !x.surveyed:
-		g.sets()
-		x.retryOverflow(g)
-	case !g.askedRecent && slices.ContainsFunc(g.order, g.outrunsSurvey):
+	case x.surveyed && !g.askedRecent && slices.ContainsFunc(g.order, g.outrunsSurvey):
 		job.Pause()
 		return g.addRecent(ctx)
 	case g.doubtsLag():
@@ -48,6 +45,9 @@ func (x *session) conclude(ctx context.Context, job *budget.Job) error {
 		return g.spreadDoubts(ctx)
 	case g.edition != x.doubts.edition:
 		g.heedDoubts()
+	case !x.surveyed:
+		g.sets()
+		x.retryOverflow(g)
 	default:
 		x.plan(ctx, job, g)
 	}
@@ -74,7 +74,7 @@ func (x *session) plan(ctx context.Context, job *budget.Job, g *graph) {
 		if s.obstacle == nil {
 			x.parts = append(x.parts, p)
 		} else if s.obstacle != tooMuch || !g.mayShrink() {
-			x.leave(s.lines, s.obstacle)
+			x.leave(s.lines, naming(s.obstacle, s.upsets))
 		}
 	}
 	x.retryOverflow(g)
@@ -119,6 +119,15 @@ func (p part) fits() bool {
 func (x *session) write(ctx context.Context) (err error) {
 	var results []txn.Result
 	if !x.dry {
+		if _, since, err := x.deps.Indexes.DeclaredAt(ctx, 0); err != nil {
+			return err
+		} else if uint64(since) > x.parts[0].asOf { // a new index may give their values new places
+			for _, p := range x.parts {
+				x.tryAgain(p)
+			}
+			x.parts = nil
+			return nil
+		}
 		header, _ := (&pb.Header{Rollback: x.rollback.ID, Run: x.at.Run, Author: system.AuthorOf(x.by), Reason: x.reason}).MarshalVT() // no field can fail
 		results = x.settlements.CommitEach(ctx, true, func(yield func(*txn.Transaction) bool) {
 			for _, p := range x.parts {
@@ -147,16 +156,23 @@ func (x *session) write(ctx context.Context) (err error) {
 			x.leave(all, tooMany)
 		case code != recantpb.Code_CODE_VERSION_MISMATCH:
 			next, err = append(next, p), refusal
-		case x.tries+1 >= mostTries:
-			x.leave(all, tooBusy)
 		default:
-			for _, l := range all {
-				x.again = append(x.again, l.key)
-			}
+			x.tryAgain(p)
 		}
 	}
 	x.parts = next
 	return err
+}
+
+func (x *session) tryAgain(p part) {
+	all := slices.Concat(p.together, p.rest)
+	if x.tries+1 >= mostTries {
+		x.leave(all, tooBusy)
+		return
+	}
+	for _, l := range all {
+		x.again = append(x.again, l.key)
+	}
 }
 
 func (p part) transaction(header []byte) *txn.Transaction {

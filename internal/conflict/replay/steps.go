@@ -165,11 +165,15 @@ func (g *graph) evaluate(s *step) {
 
 // finish keeps a step's result, if that can be relied on and there is room for it.
 func (g *graph) finish(s *step) {
+	// The outputs of one that stays open only for what it upsets, or for its time, are kept. Later steps are run on them to find what those upset.
+	known := s.failure == nil || len(s.upsets) > 0
 	if !s.first.Target {
-		s.failure = cmp.Or(s.failure, g.heeded.all.at(s.commit))
 		for _, l := range s.keys {
-			s.failure = cmp.Or(s.failure, g.heeded.keys[l.key].at(s.commit))
+			if why := g.doubts.keys[l.key].at(s.commit); why != nil {
+				s.failure, known = cmp.Or(s.failure, why), false
+			}
 		}
+		s.failure = cmp.Or(s.failure, g.doubts.all.at(s.commit))
 	}
 	for _, list := range s.lists {
 		if list.loaded {
@@ -177,9 +181,9 @@ func (g *graph) finish(s *step) {
 		}
 	}
 	if s.bytes += s.basis.size(); s.bytes > 0 && g.isFull() {
-		s.failure = cmp.Or(s.failure, tooMuch)
+		s.failure, known = cmp.Or(s.failure, tooMuch), false
 	}
-	if s.failure != nil {
+	if !known {
 		s.outputs, s.basis, s.bytes = nil, basis{}, 0
 	}
 	g.bytes, g.ready = g.bytes+s.bytes, append(g.ready, s.waiters...)

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,10 +14,34 @@ import (
 // A step upsets a key if it gives it a value whose readers the trace has not flagged. There are three ways: the step did not write
 // the key the first time, what it wrote there is clean, or the value has a place in an index at which no lookup could have met it.
 
+const otherRecords = "other_records"
+
 func (e *evaluation) upset(l *line, how string) {
 	if e.upsets = append(e.upsets, l); e.failure == nil {
-		e.failure = obstaclef("other_records", "without the job, %s would have %s %s", e.step, how, l.key)
+		e.failure = obstaclef(otherRecords, "without the job, %s would have %s %s", e.step, how, l.key)
 	}
+}
+
+// mostNamedBytes bounds the keys in one reason.
+const mostNamedBytes = 16 << 10
+
+// naming adds all the keys that a set's steps upset to its reason.
+func naming(why *obstacle, upsets []*line) *obstacle {
+	var names []string
+	for _, l := range upsets {
+		names = append(names, l.key)
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) == 0 {
+		return why
+	}
+	for i, bytes := 0, 0; i < len(names); i++ {
+		if bytes += len(names[i]); bytes > mostNamedBytes {
+			names = append(names[:i], fmt.Sprintf("and %d more", len(names)-i))
+			break
+		}
+	}
+	return obstaclef(why.code, "%s. Its work makes these records wrong: %s", why.why, strings.Join(names, ", "))
 }
 
 // indexed is a field that had an index until some moment.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -82,18 +83,18 @@ func TestWorkThatWouldWriteAnotherRecordIsReplayed(t *testing.T) {
 	knownbug.Shows(t, "replay-leaves-other-records-open", broken)
 }
 
-func TestNothingIsSettledOnWhatAnOpenStepWouldHaveChanged(t *testing.T) {
+func TestNothingIsSettledOnWhatAStepWouldHaveChanged(t *testing.T) {
 	t.Parallel()
 	all := lateLookers()
 	all["a transaction's get"] = lookers["a transaction's get"]
 	for name, look := range all {
-		for _, batch := range []int{1, 100} {
-			t.Run(fmt.Sprint(name, " in batches of ", batch), func(t *testing.T) {
+		for reader, batch := range map[string]int{"direct": 1, "indirect": 2, "listed": 100} {
+			t.Run(fmt.Sprint(name, ", ", reader), func(t *testing.T) {
 				t.Parallel()
 				b := open(t, 1, func(o *node.Options) { o.ReplayPage = batch })
 				paid := writtenBy(name, "paid")
 				fns := client.Functions{
-					"pay": pay, "before": doubted("payout", "before"), "apart": doubted("account/ann", "apart"),
+					"pay": pay, "later": doubted("account/ann", "a later one"), "before": doubted("payout", "before"), "apart": doubted("account/ann", "apart"),
 					"direct": doubted("payout", "direct"), "indirect": doubted(paid[len(paid)-1], "indirect"), "listed": func(tx *client.Tx, _ []byte) error {
 						if found, err := tx.Get("premium/ann"); err != nil || string(found.Value) != "10.10" {
 							return cmp.Or(err, tx.Put("listed", found.Value))
@@ -105,18 +106,72 @@ func TestNothingIsSettledOnWhatAnOpenStepWouldHaveChanged(t *testing.T) {
 				b.run("before", fns["before"], "", 0)
 				b.run("pay", pay, "", 0)
 				b.must(look(b, "payout", "paid", func() {}))
-				for _, name := range []string{"direct", "indirect", "listed", "apart"} {
+				for _, name := range []string{"apart", reader, "later"} {
 					b.run(name, fns[name], "", 0)
 				}
 				id := b.undo("bad")
 				for _, dry := range []bool{true, false} {
-					b.replay(id, fns, client.ReplayOptions{DryRun: dry}, 2, "direct other_records, indirect other_records, listed other_records, out other_records")
+					b.replay(id, fns, client.ReplayOptions{DryRun: dry}, 1, "a later one other_records, apart other_records, "+reader+" other_records, out other_records")
 				}
-				b.want("payout", "", "before", "null", "apart", "1000.00")
-				b.wantOpen(id, 4)
+				b.keep(id, "out")
+				for _, dry := range []bool{true, false} {
+					b.replay(id, fns, client.ReplayOptions{DryRun: dry}, 1, "a later one other_records, "+reader+" other_records")
+				}
+				b.keep(id, reader)
+				b.replay(id, fns, client.ReplayOptions{}, 1, "")
+				b.want("payout", "", "before", "null", "apart", "1000.00", "a later one", "1000.00")
 			})
 		}
 	}
+}
+
+// keep settles a conflict as a person would.
+func (b books) keep(id, key string) {
+	found, err := b.Get(b.ctx, key)
+	b.must(err)
+	_, err = b.Put(b.ctx, client.Write{Key: key, Value: found.Value, IfVersion: found.Version, Resolves: id})
+	b.must(err)
+}
+
+func TestAConflictThatLaterWorkWouldHaveChangedStaysOpen(t *testing.T) {
+	t.Parallel()
+	b := open(t, 1, func(o *node.Options) { o.ReplayPage = 1 })
+	fns := client.Functions{"first": copying("premium/ann", "account/ann"), "later": unlessOvercharged(copying("limit", "account/ann"))}
+	b.set("", "limit", "5")
+	b.overcharge("ann")
+	b.run("first", fns["first"], "", 0)
+	b.run("later", fns["later"], "", 0)
+	b.replay(b.undo("bad"), fns, client.ReplayOptions{}, 0, "account/ann other_records, out other_records")
+}
+
+func TestTheReportNamesEveryRecordThatWorkWouldHaveChanged(t *testing.T) {
+	t.Parallel()
+	b := open(t, 1)
+	credit := func(tx *client.Tx, args []byte) error {
+		var p payment
+		found, err := tx.GetMany([]string{"premium/ann", "count"})
+		if err = cmp.Or(err, json.Unmarshal(args, &p)); err == nil && string(found[0].Value) == "10.10" {
+			err = cmp.Or(tx.Put("debit/"+p.Who, []byte("1")), tx.Put("credit/"+p.Who, []byte("1")))
+		}
+		return cmp.Or(err, tx.Put("count", fmt.Append(nil, number(found[1])+1)))
+	}
+	b.overcharge("ann")
+	b.run("credit", credit, "a", 0)
+	b.run("credit", credit, "b", 0)
+	report := b.replay(b.undo("bad"), client.Functions{"credit": credit}, client.ReplayOptions{}, 0, "count other_records")
+	if why := report.LeftOpen[0].Why; !strings.HasSuffix(why, "credit/a, credit/b, debit/a, debit/b") {
+		t.Error(why)
+	}
+}
+
+func TestAnIndexThatIsMadeDuringAReplayCounts(t *testing.T) {
+	t.Parallel()
+	b := open(t, 1)
+	id, fns := b.quotes(1, func(*client.Tx) ([]byte, error) {
+		aside(func() { _, _ = b.CreateIndex(b.ctx, "band", "quote/", "band") })
+		return []byte(`{"band":1}`), nil
+	})
+	b.replay(id, fns, client.ReplayOptions{}, 0, "quote/0 other_records")
 }
 
 func TestNothingIsSettledOnWhatWorkDuringTheReplayWouldHaveChanged(t *testing.T) {

@@ -15,13 +15,15 @@ import (
 // model is the day without the job, and what a replay cannot know of it.
 //
 // Work that would change a record which it did not write stays open, as does work that would give a policy another place in the index.
-// What it wrote or would write is unknown, and so is all that is built on that. Such later work cannot be run, so what else it would write is hidden.
-// Only an unknown record may be wrong and unlisted, and a replay may settle one wrongly only if it is hidden.
+// What it wrote or would write is unknown, and so is all that is built on that.
+// Only an unknown record may be wrong and unlisted, and a replay must have given it the value that it had after its last real change.
 type model struct {
-	good            memory
-	unknown, hidden map[string]bool
+	good    memory
+	unknown map[string]bool
 	// replayed has the keys whose last change is a replay's.
 	replayed map[string]bool
+	// lastWritten has each record as it was on the good day when it was last written on the bad one.
+	lastWritten map[string]string
 }
 
 // noting is the model's books for one piece of work.
@@ -55,7 +57,7 @@ func (n *noting) touches(some map[string]bool) bool {
 }
 
 func (d *Day) playModel(ctx context.Context) (*model, error) {
-	m := &model{memory{"rate": {N: startingRate}}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	m := &model{memory{"rate": {N: startingRate}}, map[string]bool{}, map[string]bool{}, map[string]string{}}
 	if d.Rival {
 		m.good[notice] = record{N: 1}
 	}
@@ -74,6 +76,11 @@ func (d *Day) playModel(ctx context.Context) (*model, error) {
 	for _, changes := range steps {
 		if err := m.play(d, changes); err != nil {
 			return nil, err
+		}
+		for _, c := range changes {
+			if key := strings.TrimPrefix(c.Key, d.prefix()); c.Op != recantpb.Op_OP_RESOLVE {
+				m.lastWritten[key] = m.good.text(key)
+			}
 		}
 	}
 	return m, nil
@@ -114,13 +121,9 @@ func (m *model) play(d *Day, changes []*recantpb.Change) error {
 			strays, n.keys = append(strays, key), append(n.keys, key)
 		}
 	}
-	unknown, hidden := n.touches(m.unknown), n.touches(m.hidden)
-	for _, key := range slices.Concat(wrote, strays) {
-		if unknown || upsets || len(strays) > 0 {
+	if upsets || len(strays) > 0 || n.touches(m.unknown) {
+		for _, key := range slices.Concat(wrote, strays) {
 			m.unknown[key] = true
-		}
-		if hidden || unknown && slices.Contains(strays, key) {
-			m.hidden[key] = true
 		}
 	}
 	return nil
@@ -141,7 +144,7 @@ func (m *model) faults(got map[string]string, listed []string) (faults []string)
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(got)), maps.Keys(m.good))
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		excused := slices.Contains(listed, key) || m.hidden[key] || m.unknown[key] && !m.replayed[key]
+		excused := slices.Contains(listed, key) || m.unknown[key] && (!m.replayed[key] || got[key] == m.lastWritten[key])
 		if want := m.good.text(key); got[key] != want && !excused {
 			faults = append(faults, fmt.Sprintf("%s is %q, and without the job %q", key, got[key], want))
 		}

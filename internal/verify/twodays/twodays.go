@@ -32,6 +32,8 @@ type Day struct {
 	// Untold has the day end with a look at each bonus that has never existed, which has no intent. The replay may then leave conflicts open.
 	// Rival has a second job delete a notice. That is undone after the replay, and must list each record that it has made wrong.
 	Untold, Rival bool
+	// Lacking has some replays come first that each lack a function.
+	Lacking bool
 	// BeforeReplay may be nil.
 	BeforeReplay func()
 
@@ -146,6 +148,13 @@ func (d *Day) Play(ctx context.Context) (*client.ReplayReport, error) {
 	}
 	if d.BeforeReplay != nil {
 		d.BeforeReplay()
+	}
+	for n := 0; n < 4 && d.Lacking; n++ {
+		fns := d.functions()
+		delete(fns, names[d.rng.IntN(len(names))])
+		if _, err := d.Client.Replay(ctx, id, fns, client.ReplayOptions{}); err != nil {
+			return nil, err
+		}
 	}
 	report, err := d.repair(ctx, id)
 	if err != nil {

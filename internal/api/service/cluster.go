@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -41,10 +42,11 @@ func (s *Service) Routes(ctx context.Context, c Caller, req *recantpb.RoutesRequ
 func (s *Service) Status(ctx context.Context, c Caller, _ *recantpb.StatusRequest) (*recantpb.StatusResponse, error) {
 	return serve(ctx, s, c, rule{name: "status", unordered: true, cutOff: anOperator}, func() (*recantpb.StatusResponse, error) {
 		status, err := s.deps.Cluster.Status(ctx)
-		if err == nil {
-			status.Now = uint64(s.deps.Clock.Now())
+		if err = cmp.Or(err, s.checkNoneWentOn(status)); err != nil {
+			return nil, err
 		}
-		return status, err
+		status.Now = uint64(s.deps.Clock.Now())
+		return status, nil
 	})
 }
 

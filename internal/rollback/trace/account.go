@@ -51,3 +51,13 @@ func (p *party) costsTooMuch() bool {
 	}
 	return found > p.foundWhenDue+p.foundWhenDue/lastGrowth || p.repeats && spent/mostOverdue > p.allowance
 }
+
+// A judging takes a group through all its events, at costOfShowing each. A few are usual, and a chain of scans needs one for each hop.
+const usualJudgings, costOfShowing = 16, 3
+
+// crawls reports whether the judgings have cost more than it would to search again, hop by hop, and to join the scans that were too few for that.
+func (p *party) crawls() bool {
+	h := p.log.scans
+	return h.judgings > usualJudgings && len(h.join.known) > 0 && len(h.join.known) <= h.few &&
+		int64(h.judgings)*p.found()*costOfShowing/p.groups.sharing() > p.spent()+p.groups.costOfTurns(p.turns())
+}

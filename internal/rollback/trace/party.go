@@ -198,7 +198,7 @@ func (p *party) plan(mustSave func() bool) error {
 	}
 	if !p.closing && p.costsTooMuch() {
 		return errTooDear
-	} else if !p.closing && p.log.scans.crawls() {
+	} else if !p.closing && p.crawls() {
 		return errManyHops
 	}
 	for _, g := range p.groups.IDs {

@@ -74,14 +74,6 @@ func (h *hearing) hear(reply *pb.StepResponse, pace func()) error {
 
 func (h *hearing) isEmpty() bool { return len(h.scans)+len(h.repairs)+len(h.join.known) == 0 }
 
-// Each judging takes a group through all its tainted keys, and a chain of scans needs one for each hop. So many cost about what the search has.
-const mostJudgings = 16
-
-// crawls reports whether it is quicker to search again, and to join the scans that were too few for that.
-func (h *hearing) crawls() bool {
-	return h.judgings > mostJudgings && len(h.join.known) > 0 && len(h.join.known) <= h.few
-}
-
 // hasNews reports whether the groups have yet to be told of some verdict or hit.
 func (h *hearing) hasNews() bool { return len(h.moved)+len(h.join.hits) > 0 }
 

@@ -2,17 +2,22 @@ package trace
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/harbor-mutual/recant/internal/base/change"
 	"github.com/harbor-mutual/recant/internal/base/cluster"
 	"github.com/harbor-mutual/recant/internal/base/format"
 	"github.com/harbor-mutual/recant/internal/base/hlc"
 	pb "github.com/harbor-mutual/recant/internal/rollback/rollbackpb"
 )
 
-func TestAChainOfFewScansIsJoined(t *testing.T) {
+func TestAChainOfFewScansIsJoinedBesideMuchDamage(t *testing.T) {
 	w, judgings := chainWorld(chainHops, true), 0
+	for i := range hlc.Timestamp(5000) {
+		w.add(&entry{change.Change{Key: fmt.Sprint("other/", i), Version: chainEnd - 10_000 + i}, Target})
+	}
 	w.length, w.format, w.fewScans = plenty, format.Newest, 10*chainHops
 	w.intercept = func(g *group, req *pb.StepRequest) {
 		for _, entry := range req.GetNews() {
@@ -26,8 +31,8 @@ func TestAChainOfFewScansIsJoined(t *testing.T) {
 	if err := d.Advance(t.Context(), chainEnd, true, func() {}); err != nil {
 		t.Fatal(err)
 	}
-	if checkChain(t, w, true); judgings > chainHops/4 {
-		t.Errorf("a group went through all its taint %d times for %d hops", judgings, chainHops)
+	if d.Progress().Derived != chainHops || judgings > chainHops/4 {
+		t.Errorf("a group went through all its taint %d times, and %d hops are flagged", judgings, d.Progress().Derived)
 	}
 }
 

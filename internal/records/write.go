@@ -312,9 +312,10 @@ func (s *Records) tryToPropose(ctx context.Context, r *replica.Replica, req *wir
 				stuck = store.Stuck(err)
 			}
 			if stuck != nil {
-				results[i].Error, j.previous = stuck, 0
+				results[i].Error, j.previous, err = stuck, 0, nil
 				waiting.add(req.Writes, req.Transactions, i, stuck)
-			} else if i > 0 && (store.IsLocked(err) || store.IsHeld(err)) {
+			}
+			if i > 0 && (store.IsLocked(err) || store.IsHeld(err)) {
 				break // the next round waits for it
 			} else if err != nil {
 				return err

@@ -32,10 +32,10 @@ func (s *Records) offer(ctx context.Context, r *replica.Replica, req *wire.Reads
 	peek := func() error {
 		r.Store().Prefetch(req.Keys) // so that the lock is not held while the disk works
 		return r.Peek(ctx, func(w *store.Writer, term uint64) (err error) {
+			if err := w.CheckUnlocked(req.Keys...); err != nil {
+				return err
+			}
 			resp.Records, err = s.readKeys(ctx, req, min(int(req.MaxBytes), maxTransactionBytes), int(req.MaxBytes), scratchOf(ctx).room, func(keep store.Keep, i int) (store.Record, error) {
-				if err := w.CheckUnlocked(req.Keys[i]); err != nil {
-					return store.Record{}, err
-				}
 				record, err := w.Record(req.Keys[i], hlc.Max)
 				if record.Value != nil {
 					record.Value = keep(record.Value)

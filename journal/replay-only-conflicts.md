@@ -13,7 +13,7 @@ Most had one root. A rerun may write a record that the trace takes for clean. Th
 | A rerun sees one moment, just before the commit. The first run's moments decide only whether to rerun | `calls.go`, `lists.go` |
 | A clean version is good. A tainted one that another rollback has decided on is unknown | `graph.go` |
 | A step that *upsets* a key stays open: it writes a new key, contradicts a clean version, or makes a new place in an index | `upsets.go` |
-| Nothing is settled after an open step that upsets a key, depends on one, or lacks its function. Once a person has settled the step, the key and what was built on it stay in doubt | `doubts.go` |
+| Nothing is settled after an open step that upsets a key, or whose function cannot be run. Once a person has settled the step, the key and what was built on it stay in doubt | `doubts.go` |
 | All batches are surveyed before any is settled | `session.go` |
 | Work that commits after the survey is taken in before anything later is settled. Before the finalize, the later work stays open as `changed` | `recent.go` |
 | A batch counts what it holds as decoded, and builds one page of calls at a time | `graph.go`, `calls.go` |
@@ -35,7 +35,7 @@ A tester (a model) broke that walk in two ways within minutes. Work behind a sha
 
 A missing function names no key either. Stopping there ends replaying by two applications in turn, unless their work does not interleave. Holding back only new reads would have passed the tester's script, and failed once the function read the hold first.
 
-Work that fails, has no intent or has unknown inputs could also have written anything. Stopping at those too would be exact, and would let one edit by hand stop every replay. The promise excepts them.
+Work with unknown inputs could also have written anything. It was first excepted, so that one edit by hand would not stop a replay, and a limited token then settled a wrong value. Now it stops there too. A person resolves all such sets at once, since each keeps its own reason, and replays again. Stopping for good after a resolved step that cannot be run would end every such replay, so the promise excepts that.
 
 The plan also had no trimming before a finalize. That was for 0.4.0. Beside 0.5.0, a node must trim just as it does, or the same bytes hash differently. Ranges of absent keys became prefixes of 64 bytes, since each change of a transaction carries them all.
 

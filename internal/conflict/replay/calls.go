@@ -76,7 +76,6 @@ func (e *evaluation) rerun() bool {
 		s.call, e.calls, e.callBytes = call, append(e.calls, s), e.callBytes+len(text)
 		return false
 	case m.result.NoFunction:
-		e.lacksFunction = true
 		e.failure = obstaclef("no_function", "%s has the intent %q, and no function of that name was given", s, s.first.Intent.Name)
 	case m.result.Failure != "":
 		e.failure = e.failed(m.result.Failure)
@@ -87,7 +86,8 @@ func (e *evaluation) rerun() bool {
 }
 
 func (s *step) failed(why string) *obstacle {
-	return obstaclef("failed", "%s, run again for %s, failed: %.500s", s.first.Intent.Name, s, why)
+	s.refusal = obstaclef("failed", "%s, run again for %s, failed: %.500s", s.first.Intent.Name, s, why)
+	return s.refusal
 }
 
 // callOf gives the function the keys that it wrote, then those that it read, and then what else it has needed.
@@ -193,8 +193,8 @@ func (e *evaluation) apply(saves []*recantpb.ReplaySave) {
 	for i, l := range lines {
 		if i < len(s.keys) {
 			before[i] = e.good(l, s.commit-1, &e.delay).json
-		} else {
-			before[i] = e.undeclared(l).json
+		} else if before[i] = e.undeclared(l).json; l.obstacle != nil {
+			e.upset(l, "also written")
 		}
 	}
 	if copy(after, before); e.waits() || e.failure != nil {

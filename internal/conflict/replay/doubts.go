@@ -14,8 +14,9 @@ import (
 )
 
 // The trace has flagged all that a replay may find wrong, unless a step upsets a key (upsets.go). That key's later versions look clean,
-// and so does all that was built on them, and any of that work might have written any record. So while such a step is open, all that
-// comes later is in doubt. Once a person has settled it, only the key's later versions are, and all that was built on those.
+// and so does all that was built on them, and any of that work might have written any record. So while such a step is open, or one
+// whose function cannot be run, all that comes later is in doubt.
+// Once a person has settled it, only the key's later versions are, and all that was built on those.
 
 // Past these, all that comes later is in doubt.
 const mostDoubtBytes, mostRounds = 32 << 20, 256
@@ -100,6 +101,11 @@ func (d *doubts) inRange(scan change.Scan) *obstacle {
 	return nil
 }
 
+// mayWriteAnything is for a step that has failed. A function that fails saves nothing, and a change with no intent has no other branch.
+func (s *step) mayWriteAnything() bool {
+	return s.first.Intent != nil && s.first.Tainted && s.first.Op != recantpb.Op_OP_RESOLVE && s.failure != s.refusal
+}
+
 // noteDoubts takes them from the steps. One that a person has settled, and that cannot be run, is taken as given.
 func (g *graph) noteDoubts() {
 	for _, s := range g.order {
@@ -109,7 +115,8 @@ func (g *graph) noteDoubts() {
 			for _, l := range s.upsets {
 				g.doubts.add(l.key, doubt{s.commit, s.failure})
 			}
-		case s.lacksFunction && s.first.Tainted, s.first.Intent != nil && s.failure.code == otherRecords:
+		case s.failure == tooMuch && g.mayShrink(): // a smaller batch will tell
+		case len(s.upsets) > 0, s.mayWriteAnything():
 			for _, l := range s.upsets {
 				g.doubts.await(l.key, s.failure)
 			}

@@ -23,9 +23,11 @@ type rows struct {
 
 	loaded   bool
 	obstacle *obstacle
-	scan     change.Scan
-	stored   []*recantpb.ReplayRecord
-	bytes    int
+	// refusal is what the function would have been told.
+	refusal string
+	scan    change.Scan
+	stored  []*recantpb.ReplayRecord
+	bytes   int
 	// readAt is when the step really scanned all of these, as they are here. It is zero if it did not.
 	readAt uint64
 }
@@ -39,7 +41,7 @@ func (r *rows) load(ctx context.Context, x *session, room *atomic.Int64) error {
 	if recantpb.CodeOf(err) == recantpb.Code_CODE_FORBIDDEN {
 		r.obstacle = outside
 	} else if refusal := records.FinalRefusal(err); refusal != nil {
-		r.obstacle = r.step.failed(refusal.Message)
+		r.refusal = refusal.Message
 	} else {
 		return err
 	}
@@ -119,6 +121,9 @@ func (r *rows) isWithin(declared *recantpb.ScanRange) bool {
 
 // list returns the rows that a function would have been shown without the targets.
 func (e *evaluation) list(r *rows) *recantpb.ReplayList {
+	if r.loaded && r.refusal != "" {
+		r.obstacle = e.step.failed(r.refusal)
+	}
 	if e.delay.load, e.failure = e.delay.load || !r.loaded, cmp.Or(e.failure, r.obstacle); !r.loaded || r.obstacle != nil {
 		return nil
 	}

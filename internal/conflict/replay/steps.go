@@ -42,6 +42,9 @@ type step struct {
 	hasAbsences bool
 	lists       []*rows
 
+	// refusal is the last failure of its own function, or nil.
+	refusal *obstacle
+
 	done    bool
 	waiters []*step
 	call    *recantpb.ReplayCall
@@ -57,9 +60,8 @@ type declaredRead struct {
 type result struct {
 	outputs []output
 	failure *obstacle
-	// upsets and lacksFunction may come with a failure.
-	upsets        []*line
-	lacksFunction bool
+	// upsets come with a failure.
+	upsets []*line
 	// bytes is what it holds, once it is done.
 	bytes int
 	basis

@@ -205,6 +205,17 @@ func TestNothingIsSettledAfterWorkWhoseFunctionIsMissing(t *testing.T) {
 	b.replay(b.undo("bad"), fns, client.ReplayOptions{}, 1, "a no_function, out no_function")
 }
 
+func TestNothingIsSettledAfterWorkThatCannotBeRun(t *testing.T) {
+	t.Parallel()
+	b := open(t, 1)
+	fns := client.Functions{"pay": unlessOvercharged(copying("note", "payout"), "note"), "after": doubted("payout", "a")}
+	b.overcharge("ann")
+	b.run("", copying("premium/ann", "note"), "", 0)
+	b.run("pay", fns["pay"], "", 0)
+	b.run("after", fns["after"], "", 0)
+	b.replay(b.undo("bad"), fns, client.ReplayOptions{}, 0, "a no_intent, note no_intent, out no_intent")
+}
+
 func TestAValueWithANewPlaceInAnIndexStaysOpen(t *testing.T) {
 	t.Parallel()
 	classify := func(tx *client.Tx, args []byte) error {

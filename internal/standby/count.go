@@ -214,7 +214,7 @@ func (c *counting) neededParents() map[int]bool {
 	return needed
 }
 
-// scoutOf picks the mirror of a range that has the least to do, or has begun. A parent that leads one heir leads all.
+// scoutOf picks the mirror of a range that has begun, or else has the least to do. A parent that leads one heir leads all.
 func (c *counting) scoutOf(i int, needed, led map[int]bool) (_ recovery.Span, found bool) {
 	free := slices.DeleteFunc(slices.Clone(c.Spans[i]), func(s recovery.Span) bool {
 		return !slices.Contains(c.placed(i), s.Node) || c.keepsAlone(i, s) || needed[s.Parent] && !c.of(s).needsCopy
@@ -226,7 +226,7 @@ func (c *counting) scoutOf(i int, needed, led map[int]bool) (_ recovery.Span, fo
 		ma, mb := c.of(a), c.of(b)
 		return cmp.Or(
 			trueFirst(led[a.Parent] && !ma.needsCopy, led[b.Parent] && !mb.needsCopy), cmp.Compare(ma.failures/patience, mb.failures/patience),
-			trueFirst(!ma.needsCopy, !mb.needsCopy), trueFirst(a.Whole, b.Whole), cmp.Compare(b.From, a.From), trueFirst(ma.away != 0, mb.away != 0),
+			trueFirst(ma.away != 0, mb.away != 0), trueFirst(!ma.needsCopy, !mb.needsCopy), trueFirst(a.Whole, b.Whole), cmp.Compare(b.From, a.From),
 			cmp.Compare(slices.Index(c.placed(i), a.Node), slices.Index(c.placed(i), b.Node)),
 		)
 	}), true

@@ -9,6 +9,19 @@ import (
 	"github.com/harbor-mutual/recant/internal/base/recovery"
 )
 
+// With a second scout, the copy would cross between the regions twice, and only one mirror would keep the old cut.
+func TestAScoutThatHasBegunStaysTheScout(t *testing.T) {
+	var mirrors []mirror
+	for i := range 6 {
+		held := recovery.Holding{Node: cluster.NodeID(1 + i%3), Group: cluster.GroupID(i / 3), Applied: 3*cut + hlc.Timestamp(i), Received: 9 * cut}
+		mirrors = append(mirrors, mirror{Holding: held, needsCopy: true})
+	}
+	mirrors[0].away = 1
+	if count(newModel(setup{replicas: 3, nodes: 3}, 0).layout, mirrors, 3); !mirrors[0].scout || mirrors[1].spare || mirrors[2].spare {
+		t.Errorf("the mirrors are %+v", mirrors[:3])
+	}
+}
+
 func TestTheCutIsWhatMostMirrorsOfEveryGroupHaveLogged(t *testing.T) {
 	tenths := func(n float64) hlc.Timestamp { return hlc.Timestamp(n * float64(cut)) }
 	held := func(node cluster.NodeID, g cluster.GroupID, applied, received float64) mirror {

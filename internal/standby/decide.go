@@ -63,7 +63,7 @@ func (s situation) decide() step {
 
 // awaitsScout reports whether another mirror is to fetch a copy for all. One that keeps failing is no longer the scout.
 func (s situation) awaitsScout() bool {
-	return len(s.copySources()) == 0 && slices.ContainsFunc(s.peers, func(p mirror) bool { return p.scout && p.needsCopy && (s.torn || p.Lacks != 0) })
+	return len(s.copySources()) == 0 && slices.ContainsFunc(s.peers, func(p mirror) bool { return p.scout && p.needsCopy && (s.torn || p.Lacks != 0 || p.away != 0) })
 }
 
 // copySources returns the nearby mirrors whose copy would get this one further.

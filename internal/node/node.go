@@ -273,7 +273,7 @@ func (n *node) assemble(st *store.Store, background *budget.Budget, keeping epoc
 		Signer: n.tokens, SignIn: n.signIn, Repairs: rollbacks.repairs, Recoveries: n.keeper, Standby: n.standby,
 		Clock: clock, Router: n.router, Records: recs, Indexes: indexes, Guards: guards, Audits: audit.New(n.router, background),
 		Evidence: n.notary, Backups: backups{n.backups, n.images, finished, rollbacks.Suspensions}, Rollbacks: rollbacks, Replays: replay.New(rollbacks.forReplays),
-		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper}, n, rollbacks.IsReadOnly}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
+		Cluster: restoredOverseer{overseer{n.host, n.control, n.keeper, n.standby}, n, rollbacks.IsReadOnly}, Membership: membership{n.control, n.Store.Archive}, Owed: folderFile{n.FS, n.FS.PathJoin(n.Dir, owedFile)}, Registry: n.metrics,
 		Log: n.Log, SlowCall: n.SlowCall,
 	})
 	if err := n.openDebts(); err != nil {

@@ -60,7 +60,7 @@ func (n *node) clearDamaged(ctx context.Context, dir string) error {
 	for slices.ContainsFunc(n.host.Replicas(), lacksHistory) {
 		var elsewhere []*recantpb.GroupStatus
 		if n.lacksRoomBeside(kept) {
-			status, _ := overseer{n.host, n.control, n.keeper}.Status(ctx) // it is asked again
+			status, _ := overseer{n.host, n.control, n.keeper, n.standby}.Status(ctx) // it is asked again
 			elsewhere = status.GetGroups()
 		}
 		for _, r := range n.host.Replicas() {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/harbor-mutual/recant/internal/base/cluster"
-	"github.com/harbor-mutual/recant/internal/base/hlc"
 	"github.com/harbor-mutual/recant/internal/replication/wire"
 	"github.com/harbor-mutual/recant/internal/standby"
 	"github.com/harbor-mutual/recant/recantpb"
@@ -25,7 +24,7 @@ func (n *node) openStandby() (err error) {
 	return err
 }
 
-func showStandby(status *recantpb.StatusResponse, layout *cluster.Layout, reports []*wire.NodeReport, now hlc.Timestamp) {
+func (o overseer) showStandby(status *recantpb.StatusResponse, layout *cluster.Layout, reports []*wire.NodeReport) {
 	if len(layout.Standby()) == 0 {
 		return
 	}
@@ -35,7 +34,7 @@ func showStandby(status *recantpb.StatusResponse, layout *cluster.Layout, report
 			said = append(said, s)
 		}
 	}
-	if status.Standby = standby.Judge(said, now.Time()); status.Standby.Incomplete != "" {
+	if status.Standby = o.standby.Judge(said); status.Standby.Incomplete != "" {
 		status.Advice = append(status.Advice, fmt.Sprintf(`The standby is not whole: %s. It catches up by itself while its nodes run, have room and can reach the others.`, status.Standby.Incomplete))
 	}
 }

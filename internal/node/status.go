@@ -81,6 +81,7 @@ type overseer struct {
 	host    *replica.Host
 	control *control.Control
 	keeper  *epoch.Keeper
+	standby *standby.Standby
 }
 
 // Status asks every node about itself. It goes by the newest layout that any of them has, so it
@@ -101,7 +102,7 @@ func (o overseer) Status(ctx context.Context) (*recantpb.StatusResponse, error) 
 	reports = collect(ctx, layout, trip, reports, o.report)
 	status := combine(layout, reports)
 	status.Advice = slices.Concat(adviseOnParting(layout, o.keeper.Parted()), status.Advice, adviseOnSalvage(layout, reports))
-	showStandby(status, layout, reports, o.host.Clock.Now())
+	o.showStandby(status, layout, reports)
 	return status, nil
 }
 

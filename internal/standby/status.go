@@ -104,7 +104,7 @@ func (s *Standby) Status() *recantpb.StandbyStatus {
 
 // Judge returns the standby's status, from what its nodes have said. The command line, the console and the advice go by that alone.
 // The node with the latest cut counts, of those that could take over if any could.
-func Judge(said []*recantpb.StandbyStatus, now time.Time) *recantpb.StandbyStatus {
+func (s *Standby) Judge(said []*recantpb.StandbyStatus) *recantpb.StandbyStatus {
 	best := &recantpb.StandbyStatus{Lacking: "none of its nodes takes part"}
 	if len(said) > 0 {
 		best = slices.MinFunc(said, func(a, b *recantpb.StandbyStatus) int {
@@ -112,7 +112,7 @@ func Judge(said []*recantpb.StandbyStatus, now time.Time) *recantpb.StandbyStatu
 		})
 	}
 	if best.Cut != 0 {
-		best.LagS = max(0, now.Sub(hlc.Timestamp(best.Cut).Time()).Seconds())
+		best.LagS = max(0, s.servingTime().Sub(hlc.Timestamp(best.Cut).Time()).Seconds())
 	}
 	switch {
 	case !best.Ready:

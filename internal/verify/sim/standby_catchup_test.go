@@ -156,6 +156,12 @@ func TestWhatTheStandbyHadOutlastsANewEpochAndAReboot(t *testing.T) {
 
 func TestAStandbyThatIsFarBehindIsNotWhole(t *testing.T) {
 	inRegions(t, longLogs(2), func(r *regions) {
+		powerOff(r.standby...)
+		for _, m := range r.standby { // by their own time, they would be far more behind
+			m.skew.Store(int64(time.Minute))
+			m.start()
+		}
+		r.awaitWholeStandby()
 		for _, m := range r.standby[1:] {
 			m.disk.SetFree(1 << 20)
 		}

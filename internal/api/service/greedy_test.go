@@ -120,7 +120,10 @@ func TestACallerThatSendsAllBeforeItReadsHearsItsRefusal(t *testing.T) {
 	l := startAlone(t)
 	conn := l.begin("expired", "POST /v1/write", "Content-Length: 60000000\r\n\r\n")
 	must[int](t)(conn.Write(make([]byte, 60_000_000)))
-	resp := must[*http.Response](t)(http.ReadResponse(bufio.NewReader(conn), nil))
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer resp.Body.Close()
 	wantEqual(t, resp.StatusCode, http.StatusUnauthorized)
 }

@@ -118,7 +118,7 @@ func TestStalledUploadsUseOnlyTheirCallersShare(t *testing.T) {
 
 func TestACallerThatSendsAllBeforeItReadsHearsItsRefusal(t *testing.T) {
 	l := startAlone(t)
-	conn := l.begin("expired", "POST /v1/write", "Content-Length: 60000000\r\n\r\n")
+	conn := l.begin("expired", "POST /v1/transact", "Content-Length: 60000000\r\n\r\n")
 	must[int](t)(conn.Write(make([]byte, 60_000_000)))
 	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/harbor-mutual/recant/internal/gate"
 	"github.com/harbor-mutual/recant/internal/guard/book"
 	"github.com/harbor-mutual/recant/internal/guard/guardpb"
+	"github.com/harbor-mutual/recant/internal/guard/rule"
 	"github.com/harbor-mutual/recant/internal/records"
 	"github.com/harbor-mutual/recant/internal/replication/replica"
 	"github.com/harbor-mutual/recant/internal/replication/route"
@@ -104,6 +105,14 @@ func (s *Guards) checkFormat() error {
 	return nil
 }
 
+// checkRuleFormat is for a guard that has been checked.
+func (s *Guards) checkRuleFormat(g *recantpb.Guard) error {
+	if r, _ := rule.Compile(g.Rule); r != nil && r.NewForms && !s.deps.Router.Layout().Has(format.NewRuleForms) {
+		return recantpb.Invalidf("the last release does not know a form in this rule; run `recant cluster finalize` once every node has this release")
+	}
+	return nil
+}
+
 // amend changes the list, and returns what the request left once every group obeys that.
 func (s *Guards) amend(ctx context.Context, by records.Author, request records.Request, reason string,
 	edit func([]*recantpb.Guard) ([]*recantpb.Guard, error)) ([]*recantpb.Guard, error) {
@@ -135,7 +144,7 @@ func (s *Guards) amend(ctx context.Context, by records.Author, request records.R
 // Set adds a guard that has been checked, or replaces the one of its name. That keeps its counts, if it binds the same changes.
 func (s *Guards) Set(ctx context.Context, by records.Author, req *recantpb.SetGuardRequest, reach Reach) (*recantpb.Guard, error) {
 	asked, err := req.Guard.MarshalVT()
-	if err := cmp.Or(s.checkFormat(), err); err != nil {
+	if err := cmp.Or(s.checkFormat(), s.checkRuleFormat(req.Guard), err); err != nil {
 		return nil, err
 	}
 	g := proto.CloneOf(req.Guard)

@@ -64,7 +64,7 @@ func add(sum, part *recantpb.StoppedRun) {
 
 // Try says what a guard that has been checked would have made of history.
 func (s *Guards) Try(ctx context.Context, by records.Author, req *recantpb.TryGuardRequest) (*recantpb.GuardTrial, error) {
-	if err := s.checkFormat(); err != nil {
+	if err := cmp.Or(s.checkFormat(), s.checkRuleFormat(req.Guard)); err != nil {
 		return nil, err
 	}
 	asOf, err := s.deps.System.Now(ctx, by.After)

@@ -21,6 +21,8 @@ const (
 	Guards Feature = 5
 	// AllBreaches has a vote name every breach. A guard's refusal then leaves no row for its actor, which the last release looks for.
 	AllBreaches Feature = 6
+	// NewRuleForms lets a guard have a rule that the last release cannot compile, and would take for broken by every change.
+	NewRuleForms Feature = 6
 	// MoreCommitTimes has the trial of a guard, and the samples of a preview, go by commit times.
 	MoreCommitTimes Feature = 6
 	// Intents gives a change its intent, and adds the calls of a replay, and its sways with their rows and calls.

@@ -34,7 +34,7 @@ func mendedSince(r *replica.Replica, scans []*recantpb.ScanRange, blind bool, st
 			return first, err
 		}
 		for i, scan := range open {
-			if mends, err := mendsWhatWasRead(r.Store(), c, scan, blind); err != nil {
+			if mends, err := mendsWhatWasRead(r, c, scan, blind); err != nil {
 				return nil, err
 			} else if mends {
 				first[i] = &recantpb.Record{Key: strings.Clone(c.Key), OpenConflicts: []string{strings.Clone(c.Rollback)}}
@@ -63,12 +63,15 @@ func activeSince(r *replica.Replica, since hlc.Timestamp) (terms []store.Term, _
 }
 
 // mendsWhatWasRead reports whether a revert or a resolve took back a version that a scan read. A lookup read it if either value is in its range.
-func mendsWhatWasRead(g *store.Group, c *change.Change, scan change.Scan, blind bool) (bool, error) {
+func mendsWhatWasRead(r *replica.Replica, c *change.Change, scan change.Scan, blind bool) (bool, error) {
+	g := r.Store()
 	if c.Commit() <= scan.AsOf || !strings.HasPrefix(c.Key, scan.Prefix) || !scan.IsLookup() && scan.Place(c.Key) != 0 {
 		return false, nil
 	}
 	read, err := g.VersionShown(c.Key, scan.AsOf)
-	if err != nil || read <= c.Restores {
+	if err != nil {
+		return false, err
+	} else if taken, err := takesBack(r, c, read); !taken || err != nil {
 		return false, err
 	} else if !scan.IsLookup() || blind && !isIndexed(scan, g.Catalog()) {
 		return true, nil
@@ -90,4 +93,17 @@ func mendsWhatWasRead(g *store.Group, c *change.Change, scan change.Scan, blind 
 		}
 	}
 	return false, nil
+}
+
+// takesBack reports whether a revert or a resolve puts an earlier version of its key right. Only the trace knows that of a resolve.
+func takesBack(r *replica.Replica, c *change.Change, version hlc.Timestamp) (bool, error) {
+	if c.Op == change.Revert {
+		return version > c.Restores, nil
+	}
+	index, err := savedIn(r, c.Rollback)
+	if err != nil || index.whole < version {
+		return true, err
+	}
+	h, err := index.packs.HistoryOf(index.rows, c.Key, index.whole)
+	return err == nil && h.Damaged(version), err
 }

@@ -141,6 +141,10 @@ func (c *compiler) function(x ast.Expr, name string, args []ast.Expr) node {
 	if len(forms) == 0 {
 		return c.refuse(x, "%s", describe(a.kinds, b.kinds))
 	}
+	literal, isText := args[0].AsLiteral().(types.String)
+	if !inFormat5(name, a.kinds, b.kinds) || isText && (name == "int" || name == "double") && !format5Number.MatchString(string(literal)) {
+		c.newForms = true
+	}
 	n := node{eval: func(e *Evaluator) value {
 		first := a.eval(e)
 		if !e.spend(stepCost) || first.kind == failed {

@@ -40,7 +40,7 @@ func Compile(source string) (*Rule, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	return &Rule{eval: root.eval, slots: c.slots, invariants: c.invariants}, nil
+	return &Rule{eval: root.eval, slots: c.slots, invariants: c.invariants, NewForms: c.newForms}, nil
 }
 
 func refusalAt(at common.Location, problem string) error {
@@ -58,6 +58,7 @@ type compiler struct {
 	slots int
 	// outermost is the first of those that the expression under way has named. invariants counts the expressions that name none.
 	outermost, invariants int
+	newForms              bool
 	// err is the first problem.
 	err error
 }

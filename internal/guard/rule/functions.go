@@ -16,6 +16,26 @@ type form struct {
 	do                   func(e *Evaluator, a, b value) value
 }
 
+// inFormat5 reports whether release 0.5.0 compiles a call on some kinds that this one does.
+func inFormat5(name string, a, b kind) bool {
+	switch name {
+	case operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
+		return a&b&(numeric|text|timestamp|duration) != 0
+	case operators.In:
+		return b&list != 0 || a&text != 0
+	case "type":
+		return a&anyJSON != 0
+	case "int":
+		return a&(numeric|text) != 0
+	case "timestamp", "duration":
+		return a&text != 0
+	}
+	return true
+}
+
+// format5Number is the text that it takes for one.
+var format5Number = regexp.MustCompile(`^-?\d+(\.\d+)?([eE][-+]?\d+)?$`)
+
 func (f *form) arity() int {
 	if f.second == 0 {
 		return 1

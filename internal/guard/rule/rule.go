@@ -31,6 +31,9 @@ func (c *Change) run() string {
 
 // Rule is compiled. Any number of goroutines may use one.
 type Rule struct {
+	// NewForms says that release 0.5.0 cannot compile it.
+	NewForms bool
+
 	eval evalFunc
 	// slots is how many loops are ever open at once.
 	slots int

@@ -280,3 +280,14 @@ func FuzzRules(f *testing.F) {
 		}
 	})
 }
+
+func TestARuleSaysIfTheLastReleaseCannotCompileIt(t *testing.T) {
+	for source, want := range map[string]bool{
+		ratio: false, `after.a >= before.a`: false, `after.a in after`: false, `1 in after.a`: false, `double("1.5") < int(after.a)`: false, `timestamp(after.a) < timestamp("2027-01-01")`: false,
+		`after.a >= false`: true, `int(timestamp(after.a)) > 0`: true, `timestamp(0) < timestamp(after.a)`: true, `type(type(after)) == int`: true, `int("+3") == after.a`: true,
+	} {
+		if r, err := Compile(source); err != nil || r.NewForms != want {
+			t.Errorf("%s: %v, %v", source, r, err)
+		}
+	}
+}

@@ -222,11 +222,13 @@ func testIfCleanAfterTheRevertOfWhatWasHidden(c caller) {
 	lookUp := func(n int) string { return c.query(object{"equals": n}).ok().readSet() }
 	sound := []string{scan(), lookUp(1)}
 	job.delete(c.name("deleted"), object{"overwrite": true}).ok()
-	job.set(c.name("r/moved"), object{"n": 2})
+	bad := job.set(c.name("r/moved"), object{"n": 2})
+	edited := c.patch(bad.Key, object{"patch": object{"m": 1}, "if_version": bad.Version}).ok()
 	id := c.markingPlan()
 	scanned, looked, elsewhere := scan(), lookUp(1), lookUp(3)
 	c.control(id, "start").ok()
 	c.await(id, "complete")
+	c.call("POST", rollbackPath(id)+"/resolve", object{"key": bad.Key, "action": "restore", "if_version": edited.Version}).ok()
 	same(c.T, "the refusal of a scan that missed a record", c.saveClean(scanned), "deleted")
 	same(c.T, "that of such a lookup", c.saveClean(looked), "r/moved")
 	same(c.T, "that of the others", c.saveClean(append(sound, elsewhere, scan(), lookUp(1))...), "")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/harbor-mutual/recant/internal/base/change"
@@ -131,8 +132,12 @@ func (g *Gate) AdmitEach(count int, proposal func(int) Proposal) (*recantpb.Erro
 			g.admitted, judged = append(g.admitted, p.Key), p
 		}
 	}
-	if err == nil {
+	outOfTime := errors.Is(err, errOutOfTime)
+	if err == nil || outOfTime && g.breaches != nil {
 		err = g.checkClaims(claims)
+	} else if outOfTime { // it may be sound, so this is no breach
+		g.admitted = g.admitted[:0]
+		return recantpb.Errorf(recantpb.Code_CODE_TOO_LARGE, "%v; send fewer or smaller records together, or join the rules", err), nil
 	}
 	if g.breaches == nil && err == nil {
 		return nil, nil
@@ -209,6 +214,11 @@ func (g *Gate) refuse(guard *book.Guard, p *Proposal, breach *recantpb.GuardBrea
 	g.breaches = append(g.breaches, guard.Refusal(breach))
 }
 
+// No rule begins once all have spent mostSpent on a write or a transaction, as the group's writes wait for them.
+const mostSpent rule.Cost = 250_000_000
+
+var errOutOfTime = errors.New("the guards' rules together take too long on so much")
+
 // check returns a change's breach of one guard's rule, or nil. shown says that the keeper has its values already.
 func (g *Gate) check(i int, p *Proposal, shown *bool) (*recantpb.GuardBreach, error) {
 	k := g.keeper
@@ -221,6 +231,15 @@ func (g *Gate) check(i int, p *Proposal, shown *bool) (*recantpb.GuardBreach, er
 			return nil, err
 		}
 		*shown = true
+	}
+	var spent rule.Cost
+	for _, cost := range k.spent {
+		spent += cost
+	}
+	if spent > mostSpent && guard.Mode == book.Warn {
+		return breachOf(guard, p, errOutOfTime), nil
+	} else if spent > mostSpent {
+		return nil, errOutOfTime
 	}
 	had := max(rule.Budget-k.spent[i], 0)
 	left := had

@@ -157,7 +157,7 @@ func (j *judge) refusalOf(t *recantpb.TransactRequest, all *weighed) (*recantpb.
 		return all.unfit, nil
 	}
 	breach, err := j.gate.AdmitEach(len(t.Writes), j.proposalsOf(t, all))
-	if breach != nil {
+	if breach.GetBreach() != nil {
 		breach = breach.ForKey(breach.Breach.Key)
 	}
 	return breach, err

@@ -60,13 +60,13 @@ func newDoubts() *doubts {
 	return &doubts{keys: map[string]doubt{}, fresh: map[string]bool{}, awaited: map[string]*obstacle{}}
 }
 
-func (d *doubts) add(key string, new doubt) {
+func (d *doubts) add(key string, found doubt) {
 	switch {
-	case !new.precedes(d.keys[key]):
+	case !found.precedes(d.keys[key]):
 	case d.bytes > mostDoubtBytes:
-		d.addAll(new)
+		d.addAll(found)
 	default:
-		d.keys[key], d.fresh[key], d.sorted = new, true, nil
+		d.keys[key], d.fresh[key], d.sorted = found, true, nil
 		d.bytes, d.edition, d.keysEdition = d.bytes+len(key)+rowBytes, d.edition+1, d.keysEdition+1
 	}
 }
@@ -79,9 +79,9 @@ func (d *doubts) await(key string, why *obstacle) {
 	}
 }
 
-func (d *doubts) addAll(new doubt) {
-	if new.precedes(d.all) {
-		d.all, d.edition = new, d.edition+1
+func (d *doubts) addAll(found doubt) {
+	if found.precedes(d.all) {
+		d.all, d.edition = found, d.edition+1
 	}
 }
 
@@ -120,7 +120,7 @@ func (g *graph) noteDoubts() {
 			for _, l := range s.upsets {
 				g.doubts.await(l.key, s.failure)
 			}
-			if new := (doubt{s.commit, s.failure}); new.precedes(g.doubts.all) {
+			if found := (doubt{s.commit, s.failure}); found.precedes(g.doubts.all) {
 				g.doubts.addAll(doubt{s.commit, obstaclef(s.failure.code, "it comes after %s, which is still open: %s", s, s.failure.why)})
 			}
 		}

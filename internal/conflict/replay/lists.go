@@ -122,7 +122,7 @@ func (r *rows) isWithin(declared *recantpb.ScanRange) bool {
 // list returns the rows that a function would have been shown without the targets.
 func (e *evaluation) list(r *rows) *recantpb.ReplayList {
 	if r.loaded && r.refusal != "" {
-		r.obstacle = e.step.failed(r.refusal)
+		r.obstacle = e.failed(r.refusal)
 	}
 	if e.delay.load, e.failure = e.delay.load || !r.loaded, cmp.Or(e.failure, r.obstacle); !r.loaded || r.obstacle != nil {
 		return nil

@@ -182,7 +182,7 @@ func (g *graph) finish(s *step) {
 			g.bytes -= list.bytes
 		}
 	}
-	if s.bytes += s.basis.size(); s.bytes > 0 && g.isFull() {
+	if s.bytes += s.size(); s.bytes > 0 && g.isFull() {
 		s.failure, known = cmp.Or(s.failure, tooMuch), false
 	}
 	if !known {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbor-mutual/recant/client"
 	"github.com/harbor-mutual/recant/internal/base/wait"
+	"github.com/harbor-mutual/recant/internal/standby"
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
@@ -70,8 +71,8 @@ func lacking(status, earlier *recantpb.StatusResponse) string {
 			return n.Name + " is waiting for the time"
 		}
 	}
-	if s := status.Standby; s != nil && (!s.Ready || s.Incomplete != "") {
-		return "the standby is not whole: " + cmp.Or(s.Incomplete, s.Lacking) // release 0.5.0 gives only the second
+	if s := status.Standby; s != nil && (!s.Ready || s.Incomplete != "" || s.LagS > standby.Late.Seconds()) {
+		return "the standby is not whole: " + cmp.Or(s.Incomplete, s.Lacking, fmt.Sprintf("it lacks the last %.0f s", s.LagS)) // release 0.5.0 does not give the first
 	}
 	applied := map[uint32]uint64{}
 	for _, g := range cmp.Or(earlier, status).Groups {

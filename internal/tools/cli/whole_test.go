@@ -34,9 +34,10 @@ func TestWhatAWholeClusterLacks(t *testing.T) {
 		"a late standby": {cluster(9, 9, func(s *status) {
 			s.Standby = &recantpb.StandbyStatus{Ready: true, Incomplete: "it lacks the last 57 s"}
 		}), nil, "the standby is not whole: it lacks the last 57 s"},
-		"lacking history": {cluster(9, 9, func(s *status) { s.Groups[0].Replicas[1].State = "healing" }), nil, short},
-		"moving":          {cluster(9, 9, func(s *status) { s.Groups[0].Moving = true }), nil, short},
-		"control":         {cluster(9, 9, func(s *status) { s.Control.Leader = "" }), nil, "the control group lacks a leader or a replica"},
+		"a late standby, by 0.5.0": {cluster(9, 9, func(s *status) { s.Standby = &recantpb.StandbyStatus{Ready: true, LagS: 12} }), nil, "the standby is not whole: it lacks the last 12 s"},
+		"lacking history":          {cluster(9, 9, func(s *status) { s.Groups[0].Replicas[1].State = "healing" }), nil, short},
+		"moving":                   {cluster(9, 9, func(s *status) { s.Groups[0].Moving = true }), nil, short},
+		"control":                  {cluster(9, 9, func(s *status) { s.Control.Leader = "" }), nil, "the control group lacks a leader or a replica"},
 	} {
 		if got := lacking(c.now, c.earlier); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)

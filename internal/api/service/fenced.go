@@ -51,5 +51,6 @@ func (s *Service) explainUnjudged(err error) error {
 	if recantpb.CodeOf(err) != recantpb.Code_CODE_UNAVAILABLE || s.deps.Recoveries.Fenced() == nil {
 		return err
 	}
-	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node is fenced, so ask another: %s", recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message)
+	return recantpb.Errorf(recantpb.Code_CODE_UNAVAILABLE, "this node is fenced, so ask another: %s. "+
+		"To go back to its history, use a token from before it was fenced, or restart it with --rescue", recantpb.AsError(err, recantpb.Code_CODE_UNAVAILABLE).Message)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,9 @@ func TestAnOperatorCanGoBackToAFencedStandby(t *testing.T) {
 		kept := len(r.acked)
 		r.write(r.machines[0], 3)
 		givenUp := slices.Clone(r.acked[kept:])
+		if _, err := r.standby[0].status(); err == nil || !strings.Contains(err.Error(), "--rescue") {
+			t.Errorf("the fenced standby answers the recovery's token with %v", err)
+		}
 		r.acked, r.token = append(r.acked[:kept], lost...), first
 		giveUpHistoryOf(r.machines...)
 		if _, lost := r.takeOver(r.standby[0], recantpb.TokensKeep); len(lost) > 0 {

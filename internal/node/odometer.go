@@ -39,13 +39,21 @@ func (n *node) keepOdometer(ctx context.Context) {
 		}
 	}
 	text, _ := zeroCopy.Read()
+	var earliest time.Time // kept if the clocks seem behind, or else mending them would pass for a spell off
 	if zero, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
-		odometer.Raise(min(n.tokens.Now().Sub(zero), saved+longestSpellOff))
+		byClocks := n.tokens.Now().Sub(zero)
+		if odometer.Raise(min(byClocks, saved+longestSpellOff)); byClocks < saved {
+			earliest = zero
+		}
 	}
 	save := func() { // a disk that fails is reported by the log
-		reading, now := odometer.Read(), n.tokens.Now()
+		reading := odometer.Read()
+		zero := n.tokens.Now().Add(-reading)
+		if zero.Before(earliest) {
+			zero = earliest
+		}
 		_ = n.odometerCopy(odometerFile).Replace([]byte(reading.String()))
-		_ = zeroCopy.Replace([]byte(now.Add(-reading).UTC().Format(time.RFC3339Nano)))
+		_ = zeroCopy.Replace([]byte(zero.UTC().Format(time.RFC3339Nano)))
 	}
 	defer save()
 	for save(); wait.Sleep(ctx, saveOdometerEvery); {

@@ -22,6 +22,9 @@ const (
 
 	// bodyTimeout frees the share that a stalled upload holds.
 	bodyTimeout = time.Minute
+
+	// The rest of a refused body must keep this pace, so that a stalled one holds up no stop.
+	drainStepBytes, drainStepTime = 16 << 10, time.Second
 )
 
 // body is a request's body, which draws on its caller's share as its bytes arrive.
@@ -68,8 +71,13 @@ func answerEarly(w http.ResponseWriter, r *http.Request, answer func()) {
 		return
 	}
 	answer()
-	if conn.Flush() == nil && conn.SetReadDeadline(time.Now().Add(bodyTimeout)) == nil {
-		_, _ = io.CopyN(io.Discard, r.Body, maxBatchBodyBytes) // whatever is left closes the connection
+	err := conn.Flush()
+	for left, end := maxBatchBodyBytes, time.Now().Add(bodyTimeout); err == nil && left >= 0 && time.Now().Before(end); left -= drainStepBytes {
+		_ = conn.SetReadDeadline(time.Now().Add(drainStepTime)) // as in readAll
+		_, err = io.CopyN(io.Discard, r.Body, drainStepBytes)
+	}
+	if !errors.Is(err, io.EOF) {
+		panic(http.ErrAbortHandler) // or the rest of the body would be taken for the next request
 	}
 }
 

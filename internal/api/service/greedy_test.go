@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -126,6 +127,16 @@ func TestACallerThatSendsAllBeforeItReadsHearsItsRefusal(t *testing.T) {
 	}
 	defer resp.Body.Close()
 	wantEqual(t, resp.StatusCode, http.StatusUnauthorized)
+}
+
+func TestARefusedBodyThatStallsEndsItsConnection(t *testing.T) {
+	conn := startAlone(t).begin("expired", "POST /v1/write", "Content-Length: 1000000\r\n\r\n{")
+	if err := conn.SetReadDeadline(time.Now().Add(30 * time.Second)); err != nil {
+		t.Fatal(err)
+	}
+	if reply, err := io.ReadAll(conn); err != nil || !strings.Contains(string(reply), "unauthenticated") {
+		t.Errorf("%s, and then %v", reply, err)
+	}
 }
 
 func TestUnreadRepliesCostTheirCallerItsConnection(t *testing.T) {

@@ -121,19 +121,34 @@ func TestANodeThatRanAloneEndsNoTokenEarly(t *testing.T) {
 	})
 }
 
+func TestAStartWithTheClocksBehindEndsNoTokenOnceTheyAreMended(t *testing.T) {
+	runScenario(t, oneGroup(3), func(s *scenario) {
+		token := s.issue("brief", time.Hour)
+		s.restartWithSkews(-2*time.Hour, 0)
+		if _, err := get(s.machines[0].bearer(token), "k"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// restartWithSkews stops and starts all nodes together, once for each skew of their clocks.
+func (s *scenario) restartWithSkews(skews ...time.Duration) {
+	for _, skew := range skews {
+		for _, m := range s.machines {
+			m.stop()
+			m.skew.Store(int64(skew))
+		}
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.awaitHealth()
+	}
+}
+
 func TestAStartWithTheClocksAheadEndsNoTokenEarly(t *testing.T) {
 	runScenario(t, oneGroup(3), func(s *scenario) {
 		token, lasting := s.issue("brief", time.Hour), s.issue("lasting", 30*24*time.Hour)
-		for _, skew := range []time.Duration{60 * 24 * time.Hour, 0} {
-			for _, m := range s.machines {
-				m.stop()
-				m.skew.Store(int64(skew))
-			}
-			for _, m := range s.machines {
-				m.start()
-			}
-			s.awaitHealth()
-		}
+		s.restartWithSkews(60*24*time.Hour, 0)
 		if _, err := get(s.machines[0].bearer(lasting), "k"); err != nil {
 			t.Errorf("a token with over a week left gives %v", err)
 		}

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +37,7 @@ public final class Lookup {
   Lookup spelled(Mapper mapper) {
     ObjectNode all = fields.deepCopy();
     bounds.forEach((name, value) -> {
-      JsonNode bound = mapper.tree(Collections.singletonList(value)).path(0);
+      JsonNode bound = mapper.tree(value);
       if ((value instanceof Number || value instanceof Boolean) && bound.getNodeType() != Mapper.PLAIN.tree(value).getNodeType()) {
         throw new RecantException(Code.INVALID, "the mapper saves " + value + " as " + bound + ", so either may be meant; give a String or a JsonNode");
       }

@@ -4,12 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
@@ -23,7 +23,7 @@ import java.util.Iterator;
 import java.util.Map;
 
 /**
- * Converts an application's classes with its own mapper. That mapper is never shown a tree, or a map or a list outside those classes,
+ * Converts an application's classes with its own mapper. That mapper is never shown a tree, a map or a list outside those classes,
  * since its settings could drop a patch's nulls or respell what was read.
  */
 final class Mapper {
@@ -34,7 +34,7 @@ final class Mapper {
   private final ObjectWriter member;
 
   Mapper(ObjectMapper given) {
-    own = given == Json.MAPPER ? given : Json.exact(given.copy()).registerModule(new SimpleModule().addSerializer(JsonNode.class, new Trees()));
+    own = given == Json.MAPPER ? given : Json.exact(given.copy());
     whole = own.writer().without(JsonWriteFeature.WRITE_NAN_AS_STRINGS);
     member = whole.withoutRootName();
   }
@@ -43,47 +43,63 @@ final class Mapper {
     return own.treeToValue(value, type);
   }
 
-  /** Returns a tree that shares nothing with the value. */
+  /** Returns a record's whole value. A mapper that adds a root's name or types needs them there to read it back, so it writes all but a tree. */
+  JsonNode value(Object value) {
+    SerializationConfig config = own.getSerializationConfig();
+    boolean wraps = config.useRootWrapping() || config.getDefaultTyper(own.constructType(Object.class)) != null;
+    return convert(value, whole, wraps && !(value instanceof JsonNode));
+  }
+
+  /** Returns a part of a value or of a request, such as a patch. Like a value, it shares nothing with what it is made from. */
   JsonNode tree(Object value) {
+    return convert(value, member, false);
+  }
+
+  private JsonNode convert(Object value, ObjectWriter writer, boolean atOnce) {
     try {
-      return own == Json.MAPPER ? written(value, whole) : tree(value, whole);
+      return atOnce || own == Json.MAPPER ? written(value, writer) : walk(value);
     } catch (IOException e) {
       throw new RecantException(Code.INVALID, "the value is not JSON: " + e.getMessage(), e);
     }
   }
 
-  private JsonNode tree(Object value, ObjectWriter writer) throws IOException {
+  private JsonNode walk(Object value) throws IOException {
     if (value == null) {
       return NullNode.instance;
     } else if (value instanceof POJONode node && !(node.getPojo() instanceof RawValue)) {
-      return tree(node.getPojo(), member);
+      return walk(node.getPojo());
     } else if (value instanceof ObjectNode node) {
-      return object(node.fields());
+      return object(node.fields(), true);
     } else if (value instanceof ArrayNode node) {
       return array(node);
+    } else if (value instanceof DecimalNode node && own.isEnabled(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN)) {
+      return written(node, PLAIN.whole.with(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN));
     } else if (value instanceof JsonNode) {
       return written(value, PLAIN.whole);
     } else if (value instanceof Map<?, ?> map && isContainer(map)) {
-      return object(map.entrySet().iterator());
+      return object(map.entrySet().iterator(), false);
     } else if (value instanceof Collection<?> items && isContainer(items)) {
       return array(items);
     } else if (value instanceof Object[] items && isContainer(items)) {
       return array(Arrays.asList(items));
     }
-    return written(value, writer);
+    return written(value, member);
   }
 
   /** A map or a list that the application writes in a way of its own is one of its classes. */
   private boolean isContainer(Object value) throws IOException {
-    return own.getSerializerProviderInstance().findValueSerializer(value.getClass()) instanceof ContainerSerializer;
+    SerializationConfig config = own.getSerializationConfig();
+    Object serializer = own.getSerializerProviderInstance().findValueSerializer(value.getClass());
+    return serializer instanceof ContainerSerializer && serializer.getClass().getName().startsWith("com.fasterxml.jackson.databind.")
+        && config.introspectClassAnnotations(value.getClass()).getClassAnnotations().size() == 0
+        && config.getDefaultPropertyIgnorals(value.getClass()) == null && config.getDefaultPropertyIgnorals(Map.class) == null;
   }
 
-  private ObjectNode object(Iterator<? extends Map.Entry<?, ?>> members) throws IOException {
+  private ObjectNode object(Iterator<? extends Map.Entry<?, ?>> members, boolean ofTree) throws IOException {
     ObjectNode object = Json.object();
     while (members.hasNext()) {
       Map.Entry<?, ?> entry = members.next();
-      String name = entry.getKey() instanceof String text ? text : name(entry.getKey());
-      object.set(name, tree(entry.getValue(), member));
+      object.set(ofTree ? (String) entry.getKey() : name(entry.getKey()), walk(entry.getValue()));
     }
     return object;
   }
@@ -91,7 +107,7 @@ final class Mapper {
   private ArrayNode array(Iterable<?> items) throws IOException {
     ArrayNode array = Json.NODES.arrayNode();
     for (Object item : items) {
-      array.add(tree(item, member));
+      array.add(walk(item));
     }
     return array;
   }
@@ -108,13 +124,5 @@ final class Mapper {
 
   private static JsonNode written(Object value, ObjectWriter writer) throws IOException {
     return JsonReader.read(writer.writeValueAsString(value));
-  }
-
-  /** Writes a tree that is inside one of the application's classes. */
-  private final class Trees extends JsonSerializer<JsonNode> {
-    @Override
-    public void serialize(JsonNode node, JsonGenerator out, SerializerProvider provider) throws IOException {
-      out.writeRawValue(Json.MAPPER.writeValueAsString(tree(node, member)));
-    }
   }
 }

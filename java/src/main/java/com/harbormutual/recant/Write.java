@@ -64,6 +64,9 @@ public final class Write {
 
   ObjectNode item(Mapper mapper) {
     ObjectNode item = fields.deepCopy();
-    return content == null ? item : item.set("put".equals(op()) ? "value" : "patch", mapper.tree(content));
+    if (content == null) {
+      return item;
+    }
+    return "put".equals(op()) ? item.set("value", mapper.value(content)) : item.set("patch", mapper.tree(content));
   }
 }

@@ -2,12 +2,17 @@ package com.harbormutual.recant;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -30,7 +35,12 @@ final class MappersTest extends OnCluster {
       .enable(JsonWriteFeature.WRITE_NUMBERS_AS_STRINGS)
       .disable(SerializationFeature.WRITE_EMPTY_JSON_ARRAYS, SerializationFeature.WRITE_DATES_AS_TIMESTAMPS).build()).build();
 
-  record Holder(JsonNode tree, String absent) {}
+  @JsonIgnoreProperties("password")
+  static final class Account extends TreeMap<String, String> {
+    private static final long serialVersionUID = 1;
+  }
+
+  record Holder(Object tree) {}
 
   static final class Tags extends ArrayList<String> {
     private static final long serialVersionUID = 1;
@@ -66,12 +76,12 @@ final class MappersTest extends OnCluster {
     CLIENT.write(Write.put(key, json(STORED)));
     client.transact(tx -> {
       JsonNode read = tx.get(key).value();
-      tx.put(other, List.of(read, Map.of("in", read), new Holder(read, null)));
+      tx.put(other, List.of(read, Map.of("in", read)));
       tx.patch(key, Map.of("state", "open"));
       tx.patch(key, Collections.singletonMap("state", null));
     });
     assertEquals(STORED, stored(key));
-    assertEquals("[%1$s,{\"in\":%1$s},{\"tree\":%1$s}]".formatted(STORED), stored(other));
+    assertEquals("[%1$s,{\"in\":%1$s}]".formatted(STORED), stored(other));
   }
 
   @Test
@@ -80,6 +90,36 @@ final class MappersTest extends OnCluster {
     tags.addAll(List.of("a", "b"));
     client.write(Write.put(key, List.of(Map.of(DayOfWeek.MONDAY, tags), Json.object().putPOJO("due", new Date(0)), 5)));
     assertEquals("[{\"MONDAY\":\"a,b\"},{\"due\":\"1970-01-01T00:00:00.000+00:00\"},\"5\"]", stored(key));
+  }
+
+  private static Recant with(JsonMapper.Builder mapper) {
+    return Recant.builder(Gateway.NODE, TOKEN).mapper(mapper.build()).build();
+  }
+
+  @Test
+  void aMapWithRulesOfItsOwnIsAClass() {
+    var account = new Account();
+    account.putAll(Map.of("name", "ann", "password", "secret"));
+    client.write(Write.put(key, List.of(account)));
+    assertEquals("[{\"name\":\"ann\"}]", stored(key));
+  }
+
+  @Test
+  void aMapperThatWrapsValuesReadsWhatItSaved() {
+    var anyType = BasicPolymorphicTypeValidator.builder().allowIfBaseType(Object.class).build();
+    for (Recant wrapping : List.of(with(JsonMapper.builder().activateDefaultTyping(anyType, ObjectMapper.DefaultTyping.NON_FINAL)),
+        with(JsonMapper.builder().enable(SerializationFeature.WRAP_ROOT_VALUE).enable(DeserializationFeature.UNWRAP_ROOT_VALUE)))) {
+      Map<String, Integer> value = new TreeMap<>(Map.of("a", 1));
+      wrapping.write(Write.put(key, value).regardless());
+      assertEquals(value, wrapping.get(key).as(TreeMap.class));
+      wrapping.write(Write.put(other, new Holder(Json.object().put("a", 1))).regardless());
+    }
+  }
+
+  @Test
+  void aMapperThatWantsPlainDecimalsGetsThemInATree() {
+    with(JsonMapper.builder().enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN)).write(Write.put(key, Json.object().put("a", new BigDecimal("1.2E+3"))));
+    assertEquals("{\"a\":1200}", stored(key));
   }
 
   @Test

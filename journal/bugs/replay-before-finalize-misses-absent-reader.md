@@ -5,4 +5,4 @@
 - **Cause:** Format 5 keeps 1 KiB of such reads, so no chain led to the edit.
 - **Fix:** Nothing is settled after that step while it is open.
 - **Cost:** Once a person resolves the step, the edit is missed again. History has no trace of that read.
-- **Test:** `replay.TestNothingIsSettledOnWhatAStepWouldHaveChanged`.
+- **Test:** `replay.TestNothingIsSettledOnWhatAStepWouldHaveChanged`. `TestAReaderOfManyAbsentKeysIsFoundBeforeTheFinalize` shows what is left, and is expected to fail.

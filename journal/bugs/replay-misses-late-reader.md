@@ -37,4 +37,4 @@ The version that the reader declares is clean to the trace, which has long passe
 - Sways are kept for ever. Each node holds a rollback's in memory, and each group reads all its own for every window of the watcher. With 50,000, three nodes used about 0.16 of a core more, in one run on busy cores.
 - By the code, a node remembers sways through a recovery that loses them. It may then flag a reader too many, until it restarts. That was not seen on real nodes.
 
-Tests: those of `replay/late_test.go`, and `sim.TestALateReaderIsTaintedAfterASplitAndUnderEachLeader`.
+Tests: those of `replay/late_test.go`, and `sim.TestALateReaderIsTaintedAfterASplitAndUnderEachLeader`. `replay.TestARepairThatIsALateReaderStaysOpen` shows the repair that is missed, and is expected to fail.

@@ -14,6 +14,9 @@ import (
 	"github.com/harbor-mutual/recant/recantpb"
 )
 
+// missedFile lists the bundles that this node has yet to put back in the archive.
+const missedFile = "missed-bundles"
+
 // openShelf takes a bucket's endpoint and keys from the node's own environment, so no secret is in the layout or in history.
 func openShelf(location string) (shelf.Shelf, error) {
 	return shelf.Open(location, shelf.S3FromEnvironment())
@@ -23,6 +26,7 @@ func newArchive(o Options, view *cluster.View, background *budget.Budget) *archi
 	return archive.New(archive.Options{
 		Settings: func() cluster.Archive { return view.Layout().Archive },
 		Open:     o.OpenShelf, Waiting: background.Lend,
+		MissedNote: folderFile{o.FS, o.FS.PathJoin(o.Dir, missedFile)},
 		// One that cannot hold a batch's prefetch makes each of its reads a round trip.
 		CacheBytes: min(max(o.Store.CacheBytes/16, 32<<20), 128<<20),
 	})

@@ -5,5 +5,5 @@
 - **Cause:** A reader tries every location, and nobody learned which one had answered.
 - **Fix:** A node notes each bundle that it had to read from the backup's place, counts it as uncopied, and puts it back in the archive.
 - **Cost:** None while the archive is whole.
-- **Left:** The note is in memory, so a restart within that round leaves the bundle to the scrub.
+- **Later:** The note was in memory, so [a restart forgot it](restart-forgets-bundle-only-in-backup.md).
 - **Test:** `sim.TestWhatVerifyHadToReadFromTheBackupIsPutBack`.

@@ -34,6 +34,8 @@ type Options struct {
 	CacheBytes int64
 	// Waiting, if set, is called as a reader begins to wait for the archive, and its result as the wait ends.
 	Waiting func() (done func())
+	// MissedNote, if set, keeps what Missed returns.
+	MissedNote Note
 }
 
 // Archive is a node's access to the archive. It is safe for concurrent use.
@@ -46,8 +48,7 @@ type Archive struct {
 	// arrived counts the bytes of all downloads, as they come.
 	arrived atomic.Int64
 	tagKey  func() string
-	// missed has each Bundle that the present location lacked, and that a reader then found in a backup's place.
-	missed sync.Map
+	missed  missed
 
 	mu      sync.Mutex
 	places  map[string]*place
@@ -62,6 +63,7 @@ func New(opts Options) *Archive {
 	a.cache = cache{limit: cmp.Or(opts.CacheBytes, 32<<20), parts: map[partID]*part{}}
 	a.checked = checkedChunks{tags: map[chunkID][]tag{}, most: int(a.cache.limit / taggedChunkBytes)}
 	a.ahead = readAhead{window: firstWindow, wished: map[partID]bool{}}
+	a.missed.load(opts.MissedNote)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	if opts.Waiting == nil {
 		a.opts.Waiting = func() func() { return func() {} }
@@ -113,7 +115,7 @@ func (a *Archive) anywhere(b Bundle, try func(location string) error) error {
 		switch err := try(location); {
 		case err == nil:
 			if location == settings.Backup && !settings.Off && errors.Is(present, ErrBad) {
-				a.missed.Store(b, true)
+				a.missed.set(b, true)
 			}
 			return nil
 		case errors.Is(err, errPassedOver):
@@ -224,7 +226,7 @@ func (a *Archive) get(ctx context.Context, job Job, b Bundle, inBackup bool) (fi
 func (p Present) Bring(ctx context.Context, job Job, b Bundle) (err error) {
 	defer func() {
 		if err == nil {
-			p.archive.missed.Delete(b)
+			p.archive.missed.set(b, false)
 		}
 	}()
 	if _, err := p.Get(ctx, job, b); !errors.Is(err, ErrBad) {

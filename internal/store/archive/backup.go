@@ -51,13 +51,3 @@ func (p Present) insideBackup(ctx context.Context, patience time.Duration) (bool
 		return found, err
 	})
 }
-
-// Missed returns the bundles that this node has had to read from the backup's place, and has not since seen at the present location.
-func (a *Archive) Missed() (bundles []Bundle) {
-	for key := range a.missed.Range {
-		if b, ok := key.(Bundle); ok {
-			bundles = append(bundles, b)
-		}
-	}
-	return bundles
-}

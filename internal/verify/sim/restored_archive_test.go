@@ -69,6 +69,11 @@ func TestRestoredHistoryIsCopiedToTheArchiveThatIsNowSet(t *testing.T) {
 }
 
 func TestWhatVerifyHadToReadFromTheBackupIsPutBack(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { putBackAfterVerify(t, func(*scenario) {}) })
+	t.Run("after a restart", func(t *testing.T) { putBackAfterVerify(t, func(s *scenario) { s.restartWithSkews(0) }) })
+}
+
+func putBackAfterVerify(t *testing.T, meanwhile func(*scenario)) {
 	runScenario(t, archiveShape(), func(s *scenario) {
 		bundles := s.dependOnBackup()
 		vault := s.useArchive(3 * longKeep)
@@ -78,6 +83,7 @@ func TestWhatVerifyHadToReadFromTheBackupIsPutBack(t *testing.T) {
 			vault.Replace(name, nil)
 		}
 		s.verifyNow()
+		meanwhile(s)
 		s.awaitAdvice("")
 		if has := len(vault.Bundles()); has != bundles {
 			s.t.Fatalf("the status lets the backup go, with %d of %d bundles in the archive", has, bundles)

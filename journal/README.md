@@ -46,6 +46,9 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [failover](failover.md) | Replacing a killed, silent or slow leader, and returning without a stall |
 | [even-leaders](even-leaders.md) | Spreading the groups that a lost node led |
 | [shares-of-leaders](shares-of-leaders.md) | Fewer groups for a slow node, needless changes of leader, and a zone's return |
+| [standby-decisions](standby-decisions.md) | How a mirror decides to pull, wait, copy and apply, and how a cut is kept through copies |
+| [what-a-takeover-loses](what-a-takeover-loses.md) | How versions past a gap are found, and why a takeover overrules an epoch that has parted |
+| [if-clean-and-the-past](if-clean-and-the-past.md) | How a lookup is judged for a caller who may not read the past |
 | [plan-marks](plan-marks.md) | Marking the damage from the plan on, and refusing writes on it |
 | [kept-marks](kept-marks.md) | The marks of conflicts on every replica |
 | [catching-up](catching-up.md) | Serving a follower from the log on disk |
@@ -86,6 +89,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [archive-limits](archive-limits.md) | The archive on a short disk, over a slow link, and for an emptied node |
 | [evidence](evidence.md) | Finding a replica or a change that was altered |
 | [backup](backup.md) | Making rows and history agree at one cut |
+| [proving-a-backup](proving-a-backup.md) | When a restore's backup may go, and how other replicas confirm an image |
 | [direct-restore](direct-restore.md) | A restore whose time follows the live data |
 | [more-groups](more-groups.md) | Dividing groups in a restore |
 | **Audit and undo** | |
@@ -96,6 +100,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [audit-summaries](audit-summaries.md) | Counting in bounded memory and after splits, and the change feed |
 | [rollback-driving](rollback-driving.md) | Who schedules a rollback's work, and how it stops |
 | [declared-state](declared-state.md) | Declaring each table once, with its fate in four events |
+| [replay-only-conflicts](replay-only-conflicts.md) | Why a replay writes only open conflicts |
 | [replay](replay.md) | Good values as a function of history, strays, and why the node calls the client back |
 | [seen once at size](leads.md) | Symptoms of large runs that have not been repeated |
 | [rare cases](rare-cases.md) | Details that the manual leaves out |
@@ -147,6 +152,7 @@ workload [the drill](../docs/drill.md#the-work) models.
 | [drill](drill.md) | Keeping the damage realistic, and landing the kill |
 | [fault-suite](fault-suite.md) | Judging the promises from outside, on real processes |
 | [promises-checked](promises-checked.md) | An independent record of calls under faults, held against each promise of release 0.5.0 |
+| [healing-seeds](healing-seeds.md) | 970 runs of the seeds that replace every disk, in search of one lost failure |
 | [simulation](simulation.md) | Running whole nodes under seeded faults |
 | [starvation](starvation.md) | Timeouts that fed themselves on starved cores, and what staff see when a node returns |
 | [libraries](libraries.md) | What we assume of gRPC, minio-go, Raft and Pebble, read against their source |

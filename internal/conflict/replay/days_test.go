@@ -18,6 +18,7 @@ func TestRandomDaysWithASecondJobOrWorkWithNoIntentLeaveNothingWrongUnflagged(t 
 	days, _ := strconv.Atoi(cmp.Or(os.Getenv("RECANT_REPLAY_DAYS"), "32"))
 	for _, kind := range []twodays.Day{
 		{Name: "rival", Rival: true, Steady: true, Customers: 3, Steps: 60},
+		{Name: "forks", Rival: true, Customers: 3, Steps: 60},
 		{Name: "untold", Untold: true, Customers: 3, Steps: 24},
 		{Name: "batches", Lacking: true, Customers: 12, Steps: 30},
 		{Name: "steady", Lacking: true, Steady: true, Live: true, Customers: 5, Steps: 30},

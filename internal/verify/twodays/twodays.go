@@ -277,6 +277,10 @@ func (d *Day) compare(ctx context.Context, id, rival string) error {
 		}
 		got[strings.TrimPrefix(found.Key, d.prefix())] = string(found.Value)
 	}
+	if len(open) == 0 { // then the day must have ended as it would have
+		clear(m.unknown)
+	}
+	flagged = slices.DeleteFunc(flagged, func(key string) bool { return got[key] == "" })
 	faults := m.faults(got, slices.Concat(open, flagged))
 	if len(open) > 0 && len(m.unknown) == 0 && !d.Untold {
 		faults = append(faults, fmt.Sprintf("%q are open, though all the work can be replayed", open))

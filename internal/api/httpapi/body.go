@@ -24,7 +24,7 @@ const (
 	bodyTimeout = time.Minute
 
 	// The rest of a refused body must keep this pace, so that a stalled one holds up no stop.
-	drainStepBytes, drainStepTime = 16 << 10, time.Second
+	drainStepBytes, drainStepTime = 16 << 10, 3 * time.Second
 )
 
 // body is a request's body, which draws on its caller's share as its bytes arrive.

@@ -7,9 +7,9 @@ import (
 )
 
 var (
-	headingLine   = regexp.MustCompile(`^\[\s*([^\[\]]*?)\s*\]\s*(?:[#;].*)?$`)
-	settingLine   = regexp.MustCompile(`^([\w.-]+)\s*[=:](.*)$`)
-	inlineComment = regexp.MustCompile(`[ \t][#;].*`)
+	headingLine     = regexp.MustCompile(`^\[\s*([^\[\]]*?)\s*\]\s*(?:[#;].*)?$`)
+	settingLine     = regexp.MustCompile(`^([\w.-]+)\s*[=:](.*)$`)
+	quotedOrComment = regexp.MustCompile(`"[^"]*"|'[^']*'|[ \t][#;].*`)
 )
 
 // parseProfiles returns each profile's settings. Its error quotes nothing, as any line may be a secret.
@@ -34,13 +34,20 @@ func parseProfiles(text string) (map[string]map[string]string, error) {
 			return nil, fmt.Errorf(`line %d is neither "[profile]" nor "name = value"`, i+1)
 		case settings == nil, parentIndent >= 0 && indent > parentIndent:
 		default:
-			value := strings.TrimSpace(inlineComment.ReplaceAllString(setting[2], ""))
+			value := strings.TrimSpace(quotedOrComment.ReplaceAllStringFunc(setting[2], dropComment))
 			if settings[strings.ToLower(setting[1])], parentIndent = value, -1; value == "" {
 				parentIndent = indent
 			}
 		}
 	}
 	return profiles, nil
+}
+
+func dropComment(match string) string {
+	if match[0] == '"' || match[0] == '\'' {
+		return match
+	}
+	return ""
 }
 
 func unquoted(value string) string {

@@ -47,6 +47,7 @@ func TestKeysAreReadAsTheyAreWritten(t *testing.T) {
 		`aws_secret_access_key = s'`:                         `s'`,
 		"aws_secret_access_key = `s":                         "`s",
 		`aws_secret_access_key = "s"`:                        "s",
+		`aws_secret_access_key = "s #2" # ours`:              "s #2",
 		"aws_secret_access_key = s#1\t# ours":                "s#1",
 		"AWS_SECRET_ACCESS_KEY: %(region)s\r\nregion = x\r":  "%(region)s",
 

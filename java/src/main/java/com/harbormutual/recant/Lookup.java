@@ -37,7 +37,7 @@ public final class Lookup {
   Lookup spelled(Mapper mapper) {
     ObjectNode all = fields.deepCopy();
     bounds.forEach((name, value) -> {
-      JsonNode bound = mapper.tree(value);
+      JsonNode bound = mapper.field(value);
       if ((value instanceof Number || value instanceof Boolean) && bound.getNodeType() != Mapper.PLAIN.tree(value).getNodeType()) {
         throw new RecantException(Code.INVALID, "the mapper saves " + value + " as " + bound + ", so either may be meant; give a String or a JsonNode");
       }

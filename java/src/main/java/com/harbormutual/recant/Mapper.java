@@ -1,5 +1,6 @@
 package com.harbormutual.recant;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Converts an application's classes with its own mapper. That mapper is never shown a tree, a map or a list outside those classes,
@@ -50,24 +52,29 @@ final class Mapper {
     return convert(value, whole, wraps && !(value instanceof JsonNode));
   }
 
-  /** Returns a part of a value or of a request, such as a patch. Like a value, it shares nothing with what it is made from. */
+  /** Returns a patch, or a part of a request. Like a value, it shares nothing with what it is made from. */
   JsonNode tree(Object value) {
+    return convert(value, whole, false);
+  }
+
+  /** Returns what a value is saved as inside a record. */
+  JsonNode field(Object value) {
     return convert(value, member, false);
   }
 
   private JsonNode convert(Object value, ObjectWriter writer, boolean atOnce) {
     try {
-      return atOnce || own == Json.MAPPER ? written(value, writer) : walk(value);
+      return atOnce || own == Json.MAPPER ? written(value, writer) : walk(value, writer);
     } catch (IOException e) {
       throw new RecantException(Code.INVALID, "the value is not JSON: " + e.getMessage(), e);
     }
   }
 
-  private JsonNode walk(Object value) throws IOException {
+  private JsonNode walk(Object value, ObjectWriter writer) throws IOException {
     if (value == null) {
       return NullNode.instance;
     } else if (value instanceof POJONode node && !(node.getPojo() instanceof RawValue)) {
-      return walk(node.getPojo());
+      return walk(node.getPojo(), member);
     } else if (value instanceof ObjectNode node) {
       return object(node.fields(), true);
     } else if (value instanceof ArrayNode node) {
@@ -77,13 +84,14 @@ final class Mapper {
     } else if (value instanceof JsonNode) {
       return written(value, PLAIN.whole);
     } else if (value instanceof Map<?, ?> map && isContainer(map)) {
-      return object(map.entrySet().iterator(), false);
+      JsonIgnoreProperties.Value ignorals = own.getSerializationConfig().getDefaultPropertyIgnorals(Map.class);
+      return object(map.entrySet().iterator(), false).remove(ignorals == null ? Set.of() : ignorals.findIgnoredForSerialization());
     } else if (value instanceof Collection<?> items && isContainer(items)) {
       return array(items);
     } else if (value instanceof Object[] items && isContainer(items)) {
       return array(Arrays.asList(items));
     }
-    return written(value, member);
+    return written(value, writer);
   }
 
   /** A map or a list that the application writes in a way of its own is one of its classes. */
@@ -91,15 +99,14 @@ final class Mapper {
     SerializationConfig config = own.getSerializationConfig();
     Object serializer = own.getSerializerProviderInstance().findValueSerializer(value.getClass());
     return serializer instanceof ContainerSerializer && serializer.getClass().getName().startsWith("com.fasterxml.jackson.databind.")
-        && config.introspectClassAnnotations(value.getClass()).getClassAnnotations().size() == 0
-        && config.getDefaultPropertyIgnorals(value.getClass()) == null && config.getDefaultPropertyIgnorals(Map.class) == null;
+        && config.introspectClassAnnotations(value.getClass()).getClassAnnotations().size() == 0;
   }
 
   private ObjectNode object(Iterator<? extends Map.Entry<?, ?>> members, boolean ofTree) throws IOException {
     ObjectNode object = Json.object();
     while (members.hasNext()) {
       Map.Entry<?, ?> entry = members.next();
-      object.set(ofTree ? (String) entry.getKey() : name(entry.getKey()), walk(entry.getValue()));
+      object.set(ofTree ? (String) entry.getKey() : name(entry.getKey()), walk(entry.getValue(), member));
     }
     return object;
   }
@@ -107,7 +114,7 @@ final class Mapper {
   private ArrayNode array(Iterable<?> items) throws IOException {
     ArrayNode array = Json.NODES.arrayNode();
     for (Object item : items) {
-      array.add(walk(item));
+      array.add(walk(item, member));
     }
     return array;
   }

@@ -117,6 +117,23 @@ final class MappersTest extends OnCluster {
   }
 
   @Test
+  void aClassPatchesWhatItWrapped() {
+    Recant wrapping = with(JsonMapper.builder().enable(SerializationFeature.WRAP_ROOT_VALUE));
+    wrapping.write(List.of(Write.put(key, new Holder(1)), Write.patch(key, new Holder(2)).regardless()));
+    assertEquals("{\"Holder\":{\"tree\":2}}", stored(key));
+  }
+
+  @Test
+  void aNameThatMapsIgnoreCostsAPatchNoNull() {
+    CLIENT.write(Write.put(key, Map.of("hold", 1)));
+    Map<String, Object> patch = new TreeMap<>(Map.of("password", "secret"));
+    patch.put("hold", null);
+    with(JsonMapper.builder().serializationInclusion(JsonInclude.Include.NON_NULL).withConfigOverride(Map.class,
+        maps -> maps.setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("password")))).write(Write.patch(key, patch).regardless());
+    assertEquals("{}", stored(key));
+  }
+
+  @Test
   void aMapperThatWantsPlainDecimalsGetsThemInATree() {
     with(JsonMapper.builder().enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN)).write(Write.put(key, Json.object().put("a", new BigDecimal("1.2E+3"))));
     assertEquals("{\"a\":1200}", stored(key));

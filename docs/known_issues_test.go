@@ -29,12 +29,13 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := fs.ReadFile(project, "docs/known-issues.md")
+	page, err := fs.ReadFile(project, "README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	section, _, _ := strings.Cut(string(page), "\n## With no test yet")
-	collect(listed, regexp.MustCompile(`\(\.\./journal/bugs/([\w-]+)\.md\)`), section)
+	_, section, _ := strings.Cut(string(page), "\n## Known issues")
+	section, _, _ = strings.Cut(section, "\n### With no test yet")
+	collect(listed, regexp.MustCompile(`\(journal/bugs/([\w-]+)\.md\)`), section)
 	if !maps.Equal(shown, listed) {
 		t.Errorf("tests show %q,\nand the page lists %q", slices.Sorted(maps.Keys(shown)), slices.Sorted(maps.Keys(listed)))
 	}

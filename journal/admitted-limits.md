@@ -1,7 +1,7 @@
 # What release 0.1.0 admitted
 
 The journal and the manual of release 0.1.0 admitted 43 limits. This page says what became of each.
-*Refuted* means that it is no bug, for the reason given. *Open* ones are among the [known issues](../docs/known-issues.md), with a test that is expected to fail.
+*Refuted* means that it is no bug, for the reason given. *Open* ones are among the [known issues](../README.md#known-issues), with a test that is expected to fail.
 *Unsettled* ones have no such test, as they do not repeat or are limits of the tests themselves.
 
 | | Limit | State | Page, or reason | Test |

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists.
+// Package knownbug marks a test as expected to fail, for a bug that the README lists.
 package knownbug
 
 // T is the part of testing.TB that Shows needs.
@@ -14,7 +14,7 @@ type T interface {
 func Shows(t T, name string, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("the known issue %s no longer shows: make this test an ordinary one, and take the issue out of docs/known-issues.md", name)
+		t.Errorf("the known issue %s no longer shows: make this test an ordinary one, and take the issue out of the README", name)
 		return
 	}
 	t.Logf("known issue %s: %v", name, broken)
